@@ -1,6 +1,7 @@
 package io.roundpack.report;
 
 import com.google.common.primitives.ImmutableIntArray;
+import io.roundpack.model.ConflictGroups;
 import io.roundpack.model.Instance;
 import io.roundpack.model.Placement;
 import io.roundpack.model.Plan;
@@ -13,11 +14,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Empties hosts of a plan by first fit, after one resource's capacity on every host has grown by a quarter. */
 final class CapacityWhatIf {
@@ -30,15 +30,20 @@ final class CapacityWhatIf {
     /** The emptiest first. */
     private final List<Bin> bins = new ArrayList<>();
 
+    private final Bin[] binByItem;
+
     /** The number of bins of each host type. */
     private final int[] usedCounts;
 
+    private int searchCount;
+
     private static final class Bin {
         final List<Integer> items = new ArrayList<>();
-        final Set<Integer> groups = new HashSet<>();
         final int type;
         final long[] residuals;
         double size;
+        /** The last {@link #searchCount} whose item has a member of its groups here. */
+        int excludingSearch;
 
         Bin(int type, long[] capacities) {
             this.type = type;
@@ -51,6 +56,7 @@ final class CapacityWhatIf {
         sizes = IntStream.range(0, instance.getItemCount())
                 .mapToDouble(this::computeSize)
                 .toArray();
+        binByItem = new Bin[sizes.length];
         Placement placement = plan.getPlacement();
         usedCounts = new int[instance.getHostSupply().getTypeCount()];
         Map<Integer, long[]> capacitiesByType = new HashMap<>();
@@ -110,18 +116,34 @@ final class CapacityWhatIf {
         Map<Integer, Bin> targets = new HashMap<>();
         source.items.sort(Comparator.comparingDouble(item -> -sizes[item]));
         for (int item : source.items) {
-            Bin target = bins.stream()
-                    .filter(bin -> bin != source && canReceive(bin, item))
-                    .findFirst()
-                    .orElse(null);
+            Bin target = findTarget(item, source);
             if (target == null) {
-                targets.forEach((moved, bin) -> changeLoad(bin, moved, -1));
+                targets.forEach((moved, bin) -> {
+                    changeLoad(bin, moved, -1);
+                    binByItem[moved] = source;
+                });
                 return false;
             }
             changeLoad(target, item, 1);
             targets.put(item, target);
         }
         return true;
+    }
+
+    private @Nullable Bin findTarget(int item, Bin source) {
+        ConflictGroups groups = instance.getConflictGroups();
+        searchCount++;
+        for (int group : groups.copyGroups(item)) {
+            for (int index = 0; index < groups.getSize(group); index++) {
+                binByItem[groups.getItem(group, index)].excludingSearch = searchCount;
+            }
+        }
+        for (Bin bin : bins) {
+            if (bin != source && bin.excludingSearch != searchCount && canReceive(bin, item)) {
+                return bin;
+            }
+        }
+        return null;
     }
 
     /** Squares make a host with large items, which are hard to place, count as full. */
@@ -140,16 +162,15 @@ final class CapacityWhatIf {
                 return false;
             }
         }
-        return instance.getHostSupply().acceptsItem(bin.type, item)
-                && Arrays.stream(instance.copyConflictGroups(item)).noneMatch(bin.groups::contains);
+        return instance.getHostSupply().acceptsItem(bin.type, item);
     }
 
     private void changeLoad(Bin bin, int item, int sign) {
         Arrays.setAll(
                 bin.residuals, dimension -> bin.residuals[dimension] - sign * instance.getDemand(item, dimension));
-        Arrays.stream(instance.copyConflictGroups(item)).forEach(sign > 0 ? bin.groups::add : bin.groups::remove);
         if (sign > 0) {
             bin.items.add(item);
+            binByItem[item] = bin;
         } else {
             bin.items.remove(Integer.valueOf(item));
         }

@@ -85,7 +85,7 @@ public final class ConflictGroups {
     }
 
     /** Returns the indexes of the groups of {@code item}. */
-    int[] copyGroups(int item) {
+    public int[] copyGroups(int item) {
         return groupsByItem[item].clone();
     }
 

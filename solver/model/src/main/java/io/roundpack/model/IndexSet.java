@@ -1,5 +1,6 @@
 package io.roundpack.model;
 
+import com.google.common.primitives.Ints;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
@@ -151,9 +152,12 @@ public final class IndexSet {
     }
 
     public IndexSet withIndex(int index) {
-        int[] indexes = Arrays.copyOf(toArray(), size + 1);
-        indexes[size] = index;
-        return of(indexes);
+        return unite(of(index));
+    }
+
+    /** Returns the members of either set. */
+    public IndexSet unite(IndexSet other) {
+        return isEmpty() ? other : other.isEmpty() ? this : of(Ints.concat(toArray(), other.toArray()));
     }
 
     /** Returns the members that satisfy {@code predicate}, which is this object if all do. */

@@ -6,15 +6,16 @@ import com.google.common.math.LongMath;
 import com.google.common.primitives.ImmutableIntArray;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedSet;
-import java.util.TreeSet;
-import java.util.stream.IntStream;
 
 /**
  * Finds the moves that each move of a plan must await, so that moves may run across the boundaries of steps.
@@ -26,13 +27,13 @@ final class MoveDependencies {
     private final Workload workload;
     private final List<Plan.Migration> migrations;
     private final List<Vm> movingVms;
-    private final List<SortedSet<Integer>> dependencies = new ArrayList<>();
+    private final IndexSet[] dependencies;
 
     private MoveDependencies(Workload workload, List<Plan.Migration> migrations, List<Vm> movingVms) {
         this.workload = workload;
         this.migrations = migrations;
         this.movingVms = movingVms;
-        migrations.forEach(unused -> dependencies.add(new TreeSet<>()));
+        dependencies = new IndexSet[migrations.size()];
     }
 
     /** Returns ascending indexes of {@code migrations} for each of them. {@code movingVms} has the VM of each. */
@@ -42,16 +43,16 @@ final class MoveDependencies {
         finder.addEarlierMovesOfVms();
         finder.addDepartures();
         finder.joinAffinityGroups();
-        return finder.dependencies.stream().map(ImmutableIntArray::copyOf).toList();
+        return Arrays.stream(finder.dependencies)
+                .map(moves -> ImmutableIntArray.copyOf(moves.toArray()))
+                .toList();
     }
 
     private void addEarlierMovesOfVms() {
-        Map<String, Integer> lastMoves = new HashMap<>();
+        IdentityHashMap<Vm, Integer> lastMoves = new IdentityHashMap<>(migrations.size());
         for (int index = 0; index < migrations.size(); index++) {
-            Integer earlier = lastMoves.put(migrations.get(index).vmName(), index);
-            if (earlier != null) {
-                dependencies.get(index).add(earlier);
-            }
+            Integer earlier = lastMoves.put(movingVms.get(index), index);
+            dependencies[index] = earlier == null ? IndexSet.EMPTY : IndexSet.of(earlier);
         }
     }
 
@@ -100,7 +101,7 @@ final class MoveDependencies {
 
     /** If the departures of the earlier steps do not suffice, as for a move into headroom, the arrival awaits all that help. */
     private void addDeparturesOfHost(List<Integer> arrivals, List<Integer> departures, long[] residual) {
-        List<Integer> awaited = new ArrayList<>();
+        IndexSet awaited = IndexSet.EMPTY;
         List<Integer> candidates = new ArrayList<>();
         int earlierCount = 0;
         for (int arrival : arrivals) {
@@ -111,23 +112,28 @@ final class MoveDependencies {
                 candidates.add(departures.get(earlierCount++));
             }
             changeResidual(residual, vm, -1);
-            Set<String> groups = Set.copyOf(vm.antiAffinityGroups());
+            Set<String> groups = vm.antiAffinityGroups().isEmpty() ? Set.of() : new HashSet<>(vm.antiAffinityGroups());
             for (Iterator<Integer> iterator = candidates.iterator(); iterator.hasNext(); ) {
                 int departure = iterator.next();
                 Vm other = movingVms.get(departure);
-                if (reducesOverload(other, residual) || !Collections.disjoint(groups, other.antiAffinityGroups())) {
+                if (reducesOverload(other, residual)
+                        || (!groups.isEmpty() && !Collections.disjoint(groups, other.antiAffinityGroups()))) {
                     changeResidual(residual, other, 1);
-                    awaited.add(departure);
+                    awaited = awaited.withIndex(departure);
                     iterator.remove();
                 }
             }
-            dependencies.get(arrival).addAll(awaited);
+            dependencies[arrival] = dependencies[arrival].unite(awaited);
         }
     }
 
     private static boolean reducesOverload(Vm vm, long[] residual) {
-        return IntStream.range(0, residual.length)
-                .anyMatch(dimension -> residual[dimension] < 0 && getUpperDemand(vm, dimension) > 0);
+        for (int dimension = 0; dimension < residual.length; dimension++) {
+            if (residual[dimension] < 0 && getUpperDemand(vm, dimension) > 0) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static void changeResidual(long[] residual, Vm vm, int sign) {
@@ -152,14 +158,16 @@ final class MoveDependencies {
     /** The members that move in one step start together. */
     private void joinAffinityGroups() {
         record GroupMove(String group, int step) {}
-        Map<GroupMove, SortedSet<Integer>> unions = new HashMap<>();
+        ListMultimap<GroupMove, Integer> movesByGroup = ArrayListMultimap.create();
         for (int index = 0; index < migrations.size(); index++) {
             String group = movingVms.get(index).affinityGroup();
             if (group != null) {
-                SortedSet<Integer> union = unions.computeIfAbsent(
-                        new GroupMove(group, migrations.get(index).step()), unused -> new TreeSet<>());
-                union.addAll(dependencies.set(index, union));
+                movesByGroup.put(new GroupMove(group, migrations.get(index).step()), index);
             }
+        }
+        for (Collection<Integer> moves : movesByGroup.asMap().values()) {
+            IndexSet union = moves.stream().map(index -> dependencies[index]).reduce(IndexSet.EMPTY, IndexSet::unite);
+            moves.forEach(index -> dependencies[index] = union);
         }
     }
 }

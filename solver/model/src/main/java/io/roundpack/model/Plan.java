@@ -4,7 +4,7 @@ import static io.roundpack.model.BadInputException.quoteText;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
-import com.google.common.collect.Maps;
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -39,6 +39,9 @@ public final class Plan {
     private final Supplier<HostFailures> hostFailures = Suppliers.memoize(() -> RestartSearch.analyzeFailures(this));
     private final Supplier<List<HostAction>> hostActions = Suppliers.memoize(this::computeHostActions);
     private final Supplier<List<UnplannedAction>> unplannedActions;
+    private final Supplier<List<Vm>> movingVms = Suppliers.memoize(this::findMovingVms);
+    private final Supplier<Integer> movedVmCount =
+            Suppliers.memoize(() -> new HashSet<>(Lists.transform(listMigrations(), Migration::vmName)).size());
 
     private final Map<ScheduleLimits, MoveSchedule> schedules = new ConcurrentHashMap<>();
 
@@ -94,7 +97,7 @@ public final class Plan {
                 .toList();
         this.orderedMigrations = null;
         this.unplannedActions = Suppliers.memoize(() -> List.copyOf(UnplannedAction.listActions(this)));
-        checkHostRules(workload, hostByVm);
+        checkHostRules(workload, hostByVm, hostNames);
         Placement itemPlacement = createPlacement(workload, hostByVm);
         this.placement = workload.hasFailureRules() ? assignHosts(itemPlacement) : itemPlacement;
         placement.findViolation(workload.getInstance()).ifPresent(violation -> {
@@ -137,13 +140,15 @@ public final class Plan {
      * new-2 and so on, in the order of the calls. Without current hosts, those names are 0, 1 and so on.
      */
     public static IntFunction<String> createHostNames(Workload workload) {
-        Map<Integer, String> names = new HashMap<>();
-        workload.getHosts().forEach(host -> names.put(names.size(), host.name()));
+        List<Host> hosts = workload.getHosts();
+        Map<Integer, String> addedNames = new HashMap<>();
         Iterator<String> newNames = HostLabels.generateNewNames(workload, Set.of());
-        return index -> names.computeIfAbsent(index, unused -> newNames.next());
+        return index -> index >= 0 && index < hosts.size()
+                ? hosts.get(index).name()
+                : addedNames.computeIfAbsent(index, unused -> newNames.next());
     }
 
-    private static void checkHostRules(Workload workload, List<String> hostByVm) {
+    private static void checkHostRules(Workload workload, List<String> hostByVm, List<String> hostNames) {
         for (int vmIndex = 0; vmIndex < hostByVm.size(); vmIndex++) {
             Vm vm = workload.getVms().get(vmIndex);
             if (vm.pinned() && !hostByVm.get(vmIndex).equals(vm.currentHost())) {
@@ -159,7 +164,7 @@ public final class Plan {
                                 + ", which its required_labels, its allowed_hosts or the host's physical size rule out.");
             }
         }
-        Set<String> usedHosts = Set.copyOf(hostByVm);
+        Set<String> usedHosts = new HashSet<>(hostNames);
         for (Host host : workload.getHosts()) {
             if (!host.acceptsVms() && usedHosts.contains(host.name())) {
                 throw new BadInputException(
@@ -340,7 +345,7 @@ public final class Plan {
 
     /** Returns the VMs that move. One that waits on another host for room has two moves. */
     public int countMovedVms() {
-        return (int) listMigrations().stream().map(Migration::vmName).distinct().count();
+        return movedVmCount.get();
     }
 
     /** Returns the moves that count toward a limit: {@link #listMigrations}, and in a run of a release up to 0.8.0 the relocations. */
@@ -355,9 +360,12 @@ public final class Plan {
 
     /** Returns the VM of each of {@link #listMigrations}. */
     public List<Vm> listMovingVms() {
-        Map<String, Vm> vmsByName = Maps.uniqueIndex(workload.getVms(), Vm::name);
+        return movingVms.get();
+    }
+
+    private List<Vm> findMovingVms() {
         return listMigrations().stream()
-                .map(move -> requireNonNull(vmsByName.get(move.vmName())))
+                .map(move -> workload.getVm(move.vmName()))
                 .toList();
     }
 

@@ -90,7 +90,10 @@ public record Resource(
 
     /** Converts a scaled integer to the exact quantity in {@code unit}. */
     public BigDecimal toQuantity(BigInteger scaledAmount) {
-        return new BigDecimal(scaledAmount).divide(new BigDecimal(scale));
+        // An exact division is slow even by 1.
+        return scale.equals(BigInteger.ONE)
+                ? new BigDecimal(scaledAmount)
+                : new BigDecimal(scaledAmount).divide(new BigDecimal(scale));
     }
 
     /** Formats a quantity exactly, with the unit. */
@@ -104,7 +107,7 @@ public record Resource(
     }
 
     public static String formatNumber(BigDecimal quantity) {
-        return quantity.stripTrailingZeros().toPlainString();
+        return (quantity.scale() == 0 ? quantity : quantity.stripTrailingZeros()).toPlainString();
     }
 
     public boolean isSample() {

@@ -11,12 +11,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -28,9 +25,6 @@ import java.util.stream.Stream;
 final class RestartSearch {
     /** The comparisons of a demand with a free capacity that one failure may take, for each item of its host. */
     private static final long WORK_PER_ITEM = 10_000;
-
-    /** From this size on, a bitset of a group's hosts is faster to add than its members. */
-    private static final int MIN_BITSET_GROUP_SIZE = 128;
 
     /** Sorting a host into a list takes as long as this many steps of a scan. */
     private static final int SORTING_COST = 8;
@@ -54,13 +48,10 @@ final class RestartSearch {
 
     private final int[] hostByItem;
     private final BitSet stoppedItems = new BitSet();
-    private final Set<Integer> spreadGroups;
-    /** The hosts of each large conflict group. */
-    private final Map<Integer, BitSet> hostsByGroup = new HashMap<>();
+    /** By conflict group, the hosts that run a member. A restart ignores spread groups. */
+    private final IndexSet[] hostsByGroup;
 
     private final List<List<Integer>> unpinnedItemsByHost = new ArrayList<>();
-    /** By host, the last item that has a small group with a member there, or -1. A set for each item would be quadratic. */
-    private final int[] lastConflictingItems;
 
     private long remainingWork;
     /** The dimension in which the last item did not fit. It usually rejects the next host too. */
@@ -69,7 +60,7 @@ final class RestartSearch {
     private RestartSearch(Plan plan, int[] pinnedHosts) {
         workload = plan.getWorkload();
         instance = workload.getInstance();
-        spreadGroups =
+        Set<Integer> spreadGroups =
                 instance.getFailureRules().map(FailureRules::getSpreadGroups).orElse(Set.of());
         Set<String> hostNames = new LinkedHashSet<>(plan.getHostNames());
         Stream.of(HostAction.Kind.KEEP, HostAction.Kind.SPARE, HostAction.Kind.POWER_ON, HostAction.Kind.ADD)
@@ -110,8 +101,13 @@ final class RestartSearch {
                 Arrays.stream(freeCapacities),
                 (vms, capacities) -> subtractStorage(vms, workload.getResources(), capacities));
         subtractDeficits();
-        lastConflictingItems = new int[freeCapacities.length];
-        Arrays.fill(lastConflictingItems, -1);
+        ConflictGroups groups = instance.getConflictGroups();
+        hostsByGroup = new IndexSet[groups.getGroupCount()];
+        Arrays.setAll(
+                hostsByGroup,
+                group -> spreadGroups.contains(groups.getId(group))
+                        ? IndexSet.EMPTY
+                        : IndexSet.copyOf(streamHosts(group)));
         freeCapacityIndex = new FreeCapacityIndex(instance, freeCapacities);
     }
 
@@ -216,7 +212,7 @@ final class RestartSearch {
 
     /** The empty hosts come first, so that the search needs no backtracking if one of them has room for all items. */
     private int[] listCandidateHosts(int item, int failedHost, int maxCount) {
-        IntPredicate hasConflict = createConflictTest(item);
+        int[] groups = instance.getConflictGroups().copyGroups(item);
         IntUnaryOperator finder = createHostFinder(item, maxCount);
         int[] hosts = new int[Math.min(maxCount, freeCapacities.length)];
         int count = 0;
@@ -226,7 +222,7 @@ final class RestartSearch {
             if (host != failedHost
                     && fitsHost(item, host)
                     && workload.acceptsItem(hostIndexes[host], item)
-                    && !hasConflict.test(host)) {
+                    && !runsMember(host, groups)) {
                 hosts[count++] = host;
             }
         }
@@ -251,22 +247,13 @@ final class RestartSearch {
         };
     }
 
-    /** Returns until the next call whether a host runs a member of one of the groups of {@code item}. A restart ignores spread groups. */
-    private IntPredicate createConflictTest(int item) {
-        ConflictGroups groups = instance.getConflictGroups();
-        BitSet hosts = new BitSet(0);
-        for (int group : groups.copyGroups(item)) {
-            if (spreadGroups.contains(groups.getId(group))) {
-                continue;
-            }
-            if (groups.getSize(group) < MIN_BITSET_GROUP_SIZE) {
-                streamHosts(group).forEach(host -> lastConflictingItems[host] = item);
-            } else {
-                hosts.or(hostsByGroup.computeIfAbsent(
-                        group, unused -> streamHosts(group).collect(BitSet::new, BitSet::set, BitSet::or)));
+    private boolean runsMember(int host, int[] groups) {
+        for (int group : groups) {
+            if (hostsByGroup[group].contains(host)) {
+                return true;
             }
         }
-        return host -> lastConflictingItems[host] == item || hosts.get(host);
+        return false;
     }
 
     private IntStream streamHosts(int group) {

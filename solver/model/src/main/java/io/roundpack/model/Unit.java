@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,9 @@ public record Unit(String symbol, Kind kind, BigDecimal factor, BigDecimal binar
 
     private static final BigDecimal BYTES_PER_BIT = new BigDecimal("0.125");
     private static final Map<String, Unit> UNITS_BY_SPELLING = new HashMap<>();
+
+    /** An exact division takes microseconds, and there are few units. */
+    private static final Map<List<BigDecimal>, BigDecimal> QUOTIENTS = new ConcurrentHashMap<>();
 
     /** Units convert only within a kind. */
     public enum Kind {
@@ -103,12 +107,16 @@ public record Unit(String symbol, Kind kind, BigDecimal factor, BigDecimal binar
      * of a kilobyte and {@code kilobyte} is null.
      */
     public Optional<BigDecimal> computeFactorTo(Unit target, @Nullable Integer kilobyte) {
-        BigDecimal decimalReading = factor.divide(target.factor);
-        BigDecimal binaryReading = binaryFactor.divide(target.binaryFactor);
+        BigDecimal decimalReading = divideFactors(factor, target.factor);
+        BigDecimal binaryReading = divideFactors(binaryFactor, target.binaryFactor);
         if (kilobyte == null) {
             return decimalReading.compareTo(binaryReading) == 0 ? Optional.of(decimalReading) : Optional.empty();
         }
         return Optional.of(kilobyte == 1024 ? binaryReading : decimalReading);
+    }
+
+    private static BigDecimal divideFactors(BigDecimal dividend, BigDecimal divisor) {
+        return QUOTIENTS.computeIfAbsent(List.of(dividend, divisor), unused -> dividend.divide(divisor));
     }
 
     /** Explains an empty result of {@link #computeFactorTo}. */

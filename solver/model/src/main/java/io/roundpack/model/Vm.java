@@ -156,6 +156,9 @@ public record Vm(
     }
 
     public Vm withHostRules(Set<String> newRequiredLabels, Set<String> newAllowedHosts) {
+        if (newRequiredLabels.equals(requiredLabels) && newAllowedHosts.equals(allowedHosts)) {
+            return this;
+        }
         return new Vm(
                 name,
                 row,

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.ImmutableIntArray;
@@ -14,10 +15,8 @@ import io.roundpack.model.schema.ResourceKind;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -56,6 +55,7 @@ public final class Workload {
 
     private final boolean placesStoppedVms;
     private final List<UnplannedVm> unplacedRows;
+    private final Map<String, Vm> vmsByName;
     private final int[] itemByVm;
     private final List<List<Vm>> vmsByItem = new ArrayList<>();
     private final List<Host> inventory;
@@ -108,7 +108,7 @@ public final class Workload {
                 || unplannedVms.stream().noneMatch(vm -> vm.kind() == UnplannedVm.Kind.STOPPED)) {
             return restoreWithUnplacedStoppedVms(source, resources, vms, inventory, unplannedVms);
         }
-        checkNames(vms);
+        var unusedIndex = indexVms(vms);
         List<Host> hosts = HostInventory.listHosts(vms, inventory, unplannedVms, /* isObservation= */ false);
         // The reader has restricted the partners of the running rows.
         FixedPartners partners = new FixedPartners(
@@ -211,7 +211,7 @@ public final class Workload {
                 .filter(vm -> placesStoppedVms && vm.kind() == UnplannedVm.Kind.STOPPED)
                 .toList();
         Set<String> storingHosts = storedVms.stream().map(UnplannedVm::host).collect(toSet());
-        checkNames(vms);
+        vmsByName = indexVms(vms);
         boolean isObservation = source.options().reading().isObservation();
         List<Host> givenHosts = HostInventory.listHosts(inputVms, givenInventory, unplannedVms, isObservation);
         sizes = hasOneSize
@@ -283,6 +283,7 @@ public final class Workload {
         vms = workload.vms;
         placesStoppedVms = workload.placesStoppedVms;
         unplacedRows = workload.unplacedRows;
+        vmsByName = workload.vmsByName;
         itemByVm = workload.itemByVm;
         vmsByItem.addAll(workload.vmsByItem);
         inventory = workload.inventory;
@@ -303,11 +304,12 @@ public final class Workload {
         return new Workload(this, newSource);
     }
 
-    private static void checkNames(List<Vm> vms) {
+    /** Throws a {@link BadInputException} if there is no VM, or a name is repeated. */
+    private static Map<String, Vm> indexVms(List<Vm> vms) {
         if (vms.isEmpty()) {
             throw new BadInputException("the file has no VMs. Check that the export is complete.");
         }
-        Map<String, Vm> vmsByName = new HashMap<>();
+        Map<String, Vm> vmsByName = Maps.newHashMapWithExpectedSize(vms.size());
         for (Vm vm : vms) {
             Vm earlier = vmsByName.put(vm.name(), vm);
             if (earlier != null) {
@@ -316,6 +318,12 @@ public final class Workload {
                         "duplicate name " + quoteText(vm.name()) + ", first used in row " + earlier.row() + ".");
             }
         }
+        return vmsByName;
+    }
+
+    /** Returns the one of {@link #getVms} with {@code name}, which must exist. */
+    Vm getVm(String name) {
+        return Objects.requireNonNull(vmsByName.get(name));
     }
 
     public InputSource getSource() {
@@ -392,17 +400,22 @@ public final class Workload {
         return scaledTotals.get(dimension);
     }
 
-    /** Reads the demands in the order of their memory, which matters with hundreds of samples. */
+    /** Reads the demands in the order of their memory, which matters with hundreds of samples. The sums of their halves cannot overflow. */
     private static List<BigInteger> sumAllDemands(List<Vm> vms, int dimensionCount) {
-        BigInteger[] totals = new BigInteger[dimensionCount];
-        Arrays.fill(totals, BigInteger.ZERO);
+        long[] lowTotals = new long[dimensionCount];
+        long[] highTotals = new long[dimensionCount];
         for (Vm vm : vms) {
             for (int dimension = 0; dimension < dimensionCount; dimension++) {
-                totals[dimension] =
-                        totals[dimension].add(BigInteger.valueOf(vm.demands().get(dimension)));
+                long demand = vm.demands().get(dimension);
+                lowTotals[dimension] += Integer.toUnsignedLong((int) demand);
+                highTotals[dimension] += demand >>> Integer.SIZE;
             }
         }
-        return List.of(totals);
+        return IntStream.range(0, dimensionCount)
+                .mapToObj(dimension -> BigInteger.valueOf(highTotals[dimension])
+                        .shiftLeft(Integer.SIZE)
+                        .add(BigInteger.valueOf(lowTotals[dimension])))
+                .toList();
     }
 
     public static BigInteger sumDemands(List<Vm> vms, int dimension) {

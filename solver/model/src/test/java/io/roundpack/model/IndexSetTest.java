@@ -42,6 +42,7 @@ class IndexSetTest {
             checkMembers(first, firstBits);
             checkMembers(first.intersect(second), common);
             checkMembers(second.intersect(first), common);
+            checkMembers(first.unite(second), union);
             checkMembers(first.filter(secondBits::get), common);
             assertThat(first.intersects(second)).isEqualTo(!common.isEmpty());
             assertThat(second.containsAll(first)).isEqualTo(common.equals(firstBits));

@@ -30,20 +30,27 @@ public final class HostClusterCaptions {
         }
         Set<String> captions = new HashSet<>();
         for (Row row : allRows.getRows()) {
-            List<String> texts = row.fields().stream()
-                    .limit(allRows.getOriginalHeader().fields().size())
-                    .filter(text -> !text.isEmpty() && !text.equals(Cell.MERGED))
-                    .distinct()
-                    .limit(2)
-                    .toList();
-            if (texts.size() == 1
-                    && CAPTION.matcher(texts.get(0)).matches()
-                    && captions.add(texts.get(0))
-                    && captions.size() == 2) {
-                errors.addColumnError("row " + row.number() + ": " + quoteText(texts.get(0))
+            String text = findOnlyText(row, allRows.getOriginalHeader().fields().size());
+            if (!text.isEmpty() && CAPTION.matcher(text).matches() && captions.add(text) && captions.size() == 2) {
+                errors.addColumnError("row " + row.number() + ": " + quoteText(text)
                         + " may be the caption of a cluster. Name each VM's cluster in a column"
                         + " cluster, or pass --ignore-column cluster if VMs may move between them.");
             }
         }
+    }
+
+    /** Returns the text that all filled fields of {@code row} have, or else the empty one. */
+    private static String findOnlyText(Row row, int fieldCount) {
+        String onlyText = "";
+        for (int index = 0; index < fieldCount; index++) {
+            String text = row.getField(index);
+            if (!text.isEmpty() && !text.equals(Cell.MERGED) && !text.equals(onlyText)) {
+                if (!onlyText.isEmpty()) {
+                    return "";
+                }
+                onlyText = text;
+            }
+        }
+        return onlyText;
     }
 }

@@ -58,6 +58,8 @@ final class FixedMembers {
     List<Vm> restrictPartners(List<Vm> vms, List<Host> hosts, Predicate<Vm> isExcluded) {
         List<String> problems = new ArrayList<>();
         Map<Set<String>, Set<String>> hostsByClosedDomains = new HashMap<>();
+        List<String> acceptingHosts =
+                hosts.stream().filter(Host::acceptsVms).map(Host::name).toList();
         List<Vm> restrictedVms = new ArrayList<>();
         for (Vm vm : vms) {
             if (!vm.pinned()) {
@@ -66,14 +68,15 @@ final class FixedMembers {
                         .ifPresent(other ->
                                 problems.add(describeSharedGroup(vm, String.valueOf(vm.affinityGroup()), other)));
             }
-            Map<String, UnplannedVm> partnersByDomain = isExcluded.test(vm) ? Map.of() : findSpreadPartners(vm);
+            Map<String, UnplannedVm> partnersByDomain =
+                    membersByGroupKey.isEmpty() || isExcluded.test(vm) ? Map.of() : findSpreadPartners(vm);
             if (partnersByDomain.isEmpty()) {
                 restrictedVms.add(vm);
                 continue;
             }
             Set<String> openHosts = hostsByClosedDomains.computeIfAbsent(
                     new HashSet<>(partnersByDomain.keySet()), domains -> listOpenHosts(hosts, domains));
-            restrictedVms.add(restrictVm(vm, partnersByDomain, openHosts, hosts, problems));
+            restrictedVms.add(restrictVm(vm, partnersByDomain, openHosts, hosts, acceptingHosts, problems));
         }
         BadInputException.checkNoProblems(isObservation ? List.of() : problems);
         return restrictedVms;
@@ -105,11 +108,10 @@ final class FixedMembers {
             Map<String, UnplannedVm> partnersByDomain,
             Set<String> openHosts,
             List<Host> hosts,
+            List<String> acceptingHosts,
             List<String> problems) {
         Set<String> ownHosts = vm.pinned() ? Set.of(String.valueOf(vm.currentHost())) : vm.allowedHosts();
         Set<String> remainingHosts = ownHosts.isEmpty() ? openHosts : Sets.intersection(ownHosts, openHosts);
-        List<String> acceptingHosts =
-                hosts.stream().filter(Host::acceptsVms).map(Host::name).toList();
         if (Collections.disjoint(remainingHosts, acceptingHosts)) {
             problems.add(describeConflict(vm, partnersByDomain, hosts));
         }

@@ -3,8 +3,10 @@ package io.roundpack.formats.site;
 import static io.roundpack.model.BadInputException.quoteText;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
@@ -61,6 +63,9 @@ public final class HostClusters {
 
     private final List<HostsFile.Entry> inventory;
     private final Map<String, Membership> membershipByHost = new HashMap<>();
+    /** The indexes of {@link #inventory}. Those of the hosts without a membership have the empty key. */
+    private final ListMultimap<Optional<String>, Integer> entriesByCluster = ArrayListMultimap.create();
+
     private final List<Optional<String>> clusterByRow = new ArrayList<>();
     private final Optional<String> onlyCluster;
 
@@ -150,6 +155,13 @@ public final class HostClusters {
                         + " has no cluster, and no row gives it one. Write its cluster in a column cluster of --hosts,"
                         + " or its own name if it is a standalone host.");
             }
+        }
+        for (int index = 0; index < inventory.size(); index++) {
+            entriesByCluster.put(
+                    Optional.ofNullable(membershipByHost.get(
+                                    inventory.get(index).host().name()))
+                            .map(Membership::cluster),
+                    index);
         }
     }
 
@@ -304,12 +316,11 @@ public final class HostClusters {
 
     /** Returns the hosts of a cluster among the entries. */
     List<Host> listHosts(Optional<String> cluster) {
-        return inventory.stream()
-                .map(HostsFile.Entry::host)
-                .filter(host -> {
-                    Membership membership = membershipByHost.get(host.name());
-                    return membership == null || cluster.equals(Optional.of(membership.cluster));
-                })
+        return Stream.of(cluster, Optional.<String>empty())
+                .distinct()
+                .flatMap(key -> entriesByCluster.get(key).stream())
+                .sorted()
+                .map(index -> inventory.get(index).host())
                 .toList();
     }
 }

@@ -2,6 +2,8 @@ package io.roundpack.formats.site;
 
 import static io.roundpack.model.BadInputException.quoteText;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import io.roundpack.formats.hosts.HostLabelKeys;
@@ -32,6 +34,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Builds the workload of each cluster of a table. An error that is confined to one cluster skips only that one. */
@@ -72,6 +75,9 @@ public record SiteBuilder(
         SharedSpreadGroups spreadGroups = new SharedSpreadGroups(vmsByCluster, clusters);
         FixedMembers fixedMembers =
                 new FixedMembers(outsideVms, unplannedVms, options.reading().isObservation());
+        ListMultimap<String, Integer> unplannedIndexesByHost = Multimaps.index(
+                IntStream.range(0, unplannedVms.size()).iterator(),
+                index -> unplannedVms.get(index).host());
         for (Optional<String> cluster : names) {
             List<Vm> vms = vmsByCluster.getOrDefault(cluster, List.of());
             List<Host> hosts = clusters.listHosts(cluster);
@@ -97,8 +103,10 @@ public record SiteBuilder(
                 }
                 spreadGroups.checkCluster(cluster);
                 HostLabelKeys.checkCluster(listedHosts, undeclaredLabelKeys);
-                List<UnplannedVm> hostVms = unplannedVms.stream()
-                        .filter(vm -> hostNames.contains(vm.host()))
+                List<UnplannedVm> hostVms = hostNames.stream()
+                        .flatMap(host -> unplannedIndexesByHost.get(host).stream())
+                        .sorted()
+                        .map(unplannedVms::get)
                         .map(vm -> vm.withHostRules(
                                 vm.requiredLabels(), sourceRules.restrictHosts(vm.row(), vm.allowedHosts(), hostNames)))
                         .toList();

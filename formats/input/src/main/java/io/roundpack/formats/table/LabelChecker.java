@@ -50,6 +50,7 @@ public final class LabelChecker {
             CharMatcher.inRange('a', 'z').or(CharMatcher.inRange('A', 'Z'));
     private static final CharMatcher PLAIN_CHARACTERS =
             ASCII_LETTERS.or(CharMatcher.anyOf("0123456789-")).precomputed();
+    private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
     private static final CharMatcher QUOTES = CharMatcher.anyOf("\"'").or(CharMatcher.inRange('\u2018', '\u201F'));
     private static final CharMatcher DASHES =
             CharMatcher.inRange('\u2010', '\u2015').or(CharMatcher.is('\u2212'));
@@ -80,7 +81,7 @@ public final class LabelChecker {
     }
 
     public static boolean isPlaceholder(String text) {
-        return PLACEHOLDER.matcher(text).matches();
+        return !isNumberedName(text) && PLACEHOLDER.matcher(text).matches();
     }
 
     /** Returns whether {@code text} replaces a value that the export failed to compute or to convert. */
@@ -128,8 +129,16 @@ public final class LabelChecker {
         return !label.isEmpty() && ASCII_LETTERS.matches(label.charAt(0)) && PLAIN_CHARACTERS.matchesAllOf(label);
     }
 
+    /** Returns whether {@code label} is plain and has a digit, as no placeholder has. */
+    private static boolean isNumberedName(String label) {
+        return isPlain(label) && DIGITS.matchesAnyOf(label);
+    }
+
     /** As {@link #computeKey}, but also the same for "sql-ha", "sql_ha" and "sqlha", and for "r1" and "r01". A separator between two numbers remains. */
     public static String computeWordKey(String label) {
+        if (isPlain(label) && label.indexOf('0') < 0 && label.indexOf('-') < 0) {
+            return computeKey(label);
+        }
         String key = LEADING_ZEROS.matcher(computeKey(label)).replaceAll("");
         return WORD_SEPARATOR
                 .matcher(CharMatcher.anyOf("-_ ").collapseFrom(key, '-'))
@@ -186,7 +195,9 @@ public final class LabelChecker {
         if (isTypeName(label) && !options.literalValues().contains(label)) {
             throw createUnknownError(cell.withText(label));
         }
-        if (DITTO.matcher(label).matches() && !options.literalValues().contains(label)) {
+        if (!isNumberedName(label)
+                && DITTO.matcher(label).matches()
+                && !options.literalValues().contains(label)) {
             throw cell.createError(
                     "may stand for the value of the row above. Write that value, or pass --literal-value="
                             + quoteArgument(label) + " if it is a name.");

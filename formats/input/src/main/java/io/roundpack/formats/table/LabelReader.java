@@ -2,6 +2,7 @@ package io.roundpack.formats.table;
 
 import static io.roundpack.model.ShellArguments.quoteArgument;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.collect.HashMultiset;
@@ -144,9 +145,12 @@ public record LabelReader(ReadOptions options, InputErrors errors) {
     /** Returns the names that {@code cell} lists. The length limit applies to each name, not to the list. */
     public static List<String> splitNames(Cell cell) {
         // A semicolon in a color code separates no names.
-        List<String> names = LIST_SPLITTER.splitToList(LabelChecker.COLOR_CODE
-                .matcher(cell.text())
-                .replaceAll(code -> code.group().replace(";", "")));
+        List<String> names = LIST_SPLITTER.splitToList(
+                cell.text().indexOf(Ascii.ESC) < 0
+                        ? cell.text()
+                        : LabelChecker.COLOR_CODE
+                                .matcher(cell.text())
+                                .replaceAll(code -> code.group().replace(";", "")));
         for (String name : names) {
             if (name.length() > SizeLimits.MAX_NAME_LENGTH) {
                 throw cell.createError(

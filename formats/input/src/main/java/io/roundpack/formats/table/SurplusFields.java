@@ -93,9 +93,11 @@ public final class SurplusFields {
 
     /** Returns the number of fields up to the last one that is not empty. */
     private static int countFields(Row row) {
-        return IntStream.range(0, row.fields().size())
-                .filter(index -> !row.getField(index).isEmpty())
-                .reduce(0, (count, index) -> index + 1);
+        int count = row.fields().size();
+        while (count > 0 && row.getField(count - 1).isEmpty()) {
+            count--;
+        }
+        return count;
     }
 
     /** Returns whether a field may be the rest of the number or the list of groups before it. */

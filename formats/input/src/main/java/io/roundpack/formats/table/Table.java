@@ -97,6 +97,7 @@ public final class Table {
         }
         boolean isShort = fields.size() < namedCount;
         if (delimiter == RowSource.NO_DELIMITER
+                || fields.size() == headers.size()
                 || (!isShort
                         && String.join("", fields.subList(Math.min(headers.size(), fields.size()), fields.size()))
                                 .isEmpty())) {

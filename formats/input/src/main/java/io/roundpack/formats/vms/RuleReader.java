@@ -27,6 +27,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -257,7 +258,7 @@ public final class RuleReader {
     }
 
     private void restrictHosts(Cell cell, int index, List<String> hostNames) {
-        List<String> remaining = new ArrayList<>(hostNames.stream().distinct().toList());
+        List<String> remaining = new ArrayList<>(new LinkedHashSet<>(hostNames));
         if (allowedHosts.containsKey(index)) {
             remaining.retainAll(Set.copyOf(allowedHosts.get(index)));
         }

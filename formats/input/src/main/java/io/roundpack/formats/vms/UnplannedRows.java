@@ -29,6 +29,7 @@ import io.roundpack.model.UnplannedVm;
 import io.roundpack.model.UnplannedVm.Kind;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -87,7 +88,7 @@ public final class UnplannedRows {
         findPlannedHosts(hostCells, inventory, idleHosts);
         Set<Integer> repeatedRows = RepeatedRows.findRows(allRows, binding, hostKeys, roles, hosts.options(), errors);
         Set<Integer> removedRows = new HashSet<>(repeatedRows);
-        Set<Integer> relevantNumbers = new HashSet<>();
+        BitSet relevantNumbers = new BitSet();
         for (int index = 0; index < names.size(); index++) {
             Cell name = names.get(index);
             int row = name.row();
@@ -111,20 +112,20 @@ public final class UnplannedRows {
                 removedRows.add(row);
             }
             if (!repeatedRows.contains(row) && (host != null || !roles.isExcluded(row))) {
-                relevantNumbers.add(row);
+                relevantNumbers.set(row);
             }
         }
         roles.listErrors().stream()
-                .filter(error -> relevantNumbers.contains(error.row))
+                .filter(error -> relevantNumbers.get(error.row))
                 .forEach(errors::addError);
         // A row on a host that is not planned matters only to its groups.
         Set<Integer> outsideRows = IntStream.range(0, names.size())
                 .filter(index -> !hostKeys.get(index).isEmpty() && !plannedHosts.containsKey(hostKeys.get(index)))
                 .mapToObj(index -> names.get(index).row())
                 .collect(toSet());
-        relevantNumbers.removeAll(outsideRows);
+        outsideRows.forEach(relevantNumbers::clear);
         outsideVms = new OutsideVms(allRows, row -> outsideRows.contains(row) && roles.isRunning(row), binding, hosts);
-        Table relevantRows = allRows.selectRows(relevantNumbers::contains);
+        Table relevantRows = allRows.selectRows(relevantNumbers::get);
         List<Optional<String>> relevantHosts = listHosts(relevantRows);
         InputErrors ruleErrors = errors.selectRows(row -> !removedRows.contains(row) || needsRules(row));
         rules = new RuleReader(relevantRows, binding, relevantHosts, options, ruleErrors)
@@ -218,7 +219,7 @@ public final class UnplannedRows {
             }
         }
         // The VM table is truncated or filtered if it has no row for a host that reports VMs.
-        Set<String> namedKeys = Set.copyOf(hostKeys);
+        Set<String> namedKeys = new HashSet<>(hostKeys);
         if (hostCells.isEmpty() && !Declarations.isIgnored(VmFields.CURRENT_HOST, options)) {
             inventory.stream()
                     .filter(HostsFile.Entry::runsVms)

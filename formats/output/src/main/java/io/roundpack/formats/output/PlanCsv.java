@@ -19,6 +19,7 @@ import io.roundpack.model.Workload;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -50,8 +51,10 @@ public final class PlanCsv {
     private static final List<String> RESTARTS_HEADER = List.of("name", "host", "restart_host");
     private static final List<String> UNPLANNED_HEADER = List.of("name", "kind", "host", "action", "to_host");
     private static final List<String> MIGRATIONS_HEADER = List.of("name", "from_host", "to_host", "step");
-    private static final CharMatcher FORMULA_CHARACTERS = CharMatcher.anyOf("=+-@'");
-    private static final CharMatcher CELL_SEPARATORS = CharMatcher.anyOf(";\t\r\n");
+    private static final CharMatcher FORMULA_CHARACTERS =
+            CharMatcher.anyOf("=+-@'").precomputed();
+    private static final CharMatcher CELL_SEPARATORS =
+            CharMatcher.anyOf(";\t\r\n").precomputed();
     private static final Pattern ESCAPE = Pattern.compile("(?<![^;\\t\\r\\n])'");
 
     private PlanCsv() {}
@@ -178,20 +181,20 @@ public final class PlanCsv {
     }
 
     private static List<String> unescapeFields(CSVRecord record) {
-        return record.stream().map(PlanCsv::unescapeField).toList();
+        String[] fields = new String[record.size()];
+        Arrays.setAll(fields, index -> unescapeField(record.get(index)));
+        return List.of(fields);
     }
 
     private static String escapeField(String field) {
-        StringBuilder escaped = new StringBuilder(field.length());
-        for (int index = 0; index < field.length(); index++) {
-            char character = field.charAt(index);
-            if ((index == 0 || CELL_SEPARATORS.matches(field.charAt(index - 1)))
-                    && FORMULA_CHARACTERS.matches(character)) {
-                escaped.append('\'');
+        String escaped = field;
+        for (int index = FORMULA_CHARACTERS.lastIndexIn(field); index >= 0; index--) {
+            if (FORMULA_CHARACTERS.matches(field.charAt(index))
+                    && (index == 0 || CELL_SEPARATORS.matches(field.charAt(index - 1)))) {
+                escaped = escaped.substring(0, index) + '\'' + escaped.substring(index);
             }
-            escaped.append(character);
         }
-        return escaped.toString();
+        return escaped;
     }
 
     public static String unescapeField(String field) {

@@ -5,11 +5,10 @@ import static io.roundpack.verifier.VerificationException.checkCondition;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.roundpack.model.Host;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Plan.Migration;
@@ -31,6 +30,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Executes the rows of migrations.csv by the rules of docs/planning.md. It shares no code with the ordering. */
 public final class MigrationReplay {
@@ -40,24 +40,54 @@ public final class MigrationReplay {
     private final HostRules rules;
     private final int maxParallelMoves;
     private final Set<String> closedHosts;
-    private final Map<String, Vm> vmsByName = new HashMap<>();
-    private final Map<String, String> hostByVm = new HashMap<>();
-    private final Map<String, Integer> moveCountByVm = new HashMap<>();
-    private final Map<String, BigInteger[]> loads = new HashMap<>();
-    /** By host: the loads at the same scale, but without rounding. */
-    private final Map<String, BigDecimal[]> exactLoads = new HashMap<>();
+    /** By name, for the VMs that have a current host. */
+    private final Map<String, VmState> vmStates;
 
-    private final Map<String, BigDecimal[]> peakLoads = new HashMap<>();
-    /** By host, the VMs that have an anti-affinity group. */
-    private final SetMultimap<String, String> groupedVms = HashMultimap.create();
-
-    /** By host that a move has entered, the anti-affinity groups of its VMs. */
-    private final Map<String, Multiset<String>> groupsByTarget = new HashMap<>();
-
+    private final Map<String, HostState> hostStates = new HashMap<>();
     private final IdentityHashMap<List<Resource>, List<LoadLimits>> limitsByResources = new IdentityHashMap<>();
     private final SetMultimap<String, String> affinityGroups = HashMultimap.create();
-    private final Map<String, String> finalHosts = new HashMap<>();
     private int headroomMoveCount;
+
+    private static final class VmState {
+        final Vm vm;
+        final String finalHost;
+        String host;
+        int moveCount;
+        /** The step of its last move, or 0. */
+        int step;
+        /** That of its last move. */
+        String target;
+
+        VmState(Vm vm, String host, String finalHost) {
+            this.vm = vm;
+            this.host = host;
+            this.finalHost = finalHost;
+            target = host;
+        }
+    }
+
+    private static final class HostState {
+        final BigInteger[] load;
+        /** At the same scale, but without rounding. */
+        final BigDecimal[] exactLoad;
+        /** By name, its VMs that have an anti-affinity group. */
+        final Map<String, Vm> groupedVms = new HashMap<>();
+        /** The VMs that leave or enter it in the current step. */
+        final List<Vm> movingVms = new ArrayList<>();
+
+        /** Null until a move has entered it. */
+        BigDecimal @Nullable [] peakLoad;
+        /** The anti-affinity groups of its VMs. Null until a VM with one has entered it. */
+        @Nullable
+        Multiset<String> groups;
+
+        HostState(int dimensionCount) {
+            load = new BigInteger[dimensionCount];
+            exactLoad = new BigDecimal[dimensionCount];
+            Arrays.fill(load, BigInteger.ZERO);
+            Arrays.fill(exactLoad, BigDecimal.ZERO);
+        }
+    }
 
     private record LoadLimits(BigInteger maxLoad, BigDecimal maxExactLoad, BigInteger usableLoad) {
         LoadLimits(Resource resource) {
@@ -71,6 +101,7 @@ public final class MigrationReplay {
     MigrationReplay(Plan plan, int maxParallelMoves) {
         this.workload = plan.getWorkload();
         rules = new HostRules(workload);
+        vmStates = Maps.newLinkedHashMapWithExpectedSize(workload.getVms().size());
         this.maxParallelMoves = maxParallelMoves;
         closedHosts = workload.getHosts().stream()
                 .filter(host -> !host.acceptsVms())
@@ -80,10 +111,8 @@ public final class MigrationReplay {
         for (int vmIndex = 0; vmIndex < workload.getVms().size(); vmIndex++) {
             Vm vm = workload.getVms().get(vmIndex);
             if (vm.currentHost() != null) {
-                vmsByName.put(vm.name(), vm);
-                hostByVm.put(vm.name(), vm.currentHost());
-                finalHosts.put(vm.name(), plan.getHostOfVm(vmIndex));
-                changeLoad(vm, vm.currentHost(), true);
+                vmStates.put(vm.name(), new VmState(vm, vm.currentHost(), plan.getHostOfVm(vmIndex)));
+                changeLoad(vm, getHost(vm.currentHost()), true);
                 if (vm.affinityGroup() != null) {
                     affinityGroups.put(vm.affinityGroup(), vm.name());
                 }
@@ -102,7 +131,15 @@ public final class MigrationReplay {
 
     /** Returns for each target of a move the greatest exact load, at the scale of each resource, that it has when a VM arrives. */
     static Map<String, BigDecimal[]> computePeakLoads(Plan plan) {
-        return plan.isOrdered() ? runReplay(plan, Integer.MAX_VALUE).peakLoads : Map.of();
+        Map<String, BigDecimal[]> peakLoads = new HashMap<>();
+        if (plan.isOrdered()) {
+            runReplay(plan, Integer.MAX_VALUE).hostStates.forEach((name, host) -> {
+                if (host.peakLoad != null) {
+                    peakLoads.put(name, host.peakLoad);
+                }
+            });
+        }
+        return peakLoads;
     }
 
     private static MigrationReplay runReplay(Plan plan, int maxParallelMoves) {
@@ -124,82 +161,96 @@ public final class MigrationReplay {
                 throw new VerificationException(e, "migrations.csv, step " + step);
             }
         }
-        replay.finalHosts.forEach((name, host) -> checkCondition(
-                host.equals(replay.hostByVm.get(name)),
-                "migrations.csv does not take VM %s to its host in placement.csv",
-                quoteText(name)));
+        for (VmState state : replay.vmStates.values()) {
+            if (!state.host.equals(state.finalHost)) {
+                throw new VerificationException(
+                        "migrations.csv does not take VM %s to its host in placement.csv", quoteText(state.vm.name()));
+            }
+        }
         return replay;
     }
 
     /** Every VM of a step occupies both its hosts until the step ends. */
     private void runStep(List<Migration> migrations) {
-        Map<String, String> targets = new HashMap<>();
-        ListMultimap<String, Vm> vmsByHost =
-                MultimapBuilder.linkedHashKeys().arrayListValues().build();
-        List<Vm> vms = new ArrayList<>();
+        int step = migrations.get(0).step();
+        List<VmState> vms = new ArrayList<>();
+        List<String> busyHosts = new ArrayList<>();
         for (Migration migration : migrations) {
-            Vm vm = checkSource(migration);
-            checkCondition(
-                    targets.put(vm.name(), migration.toHost()) == null,
-                    "VM %s moves twice at once",
-                    quoteText(vm.name()));
-            enterHost(vm, migration.toHost());
-            vmsByHost.put(migration.fromHost(), vm);
-            vmsByHost.put(migration.toHost(), vm);
-            vms.add(vm);
+            VmState state = checkSource(migration);
+            if (state.step == step) {
+                throw new VerificationException("VM %s moves twice at once", quoteText(state.vm.name()));
+            }
+            state.step = step;
+            state.target = migration.toHost();
+            enterHost(state.vm, state.target);
+            for (String name : List.of(state.host, state.target)) {
+                List<Vm> movingVms = getHost(name).movingVms;
+                if (movingVms.isEmpty()) {
+                    busyHosts.add(name);
+                }
+                movingVms.add(state.vm);
+            }
+            vms.add(state);
         }
-        vmsByHost.keySet().forEach(host -> checkParallelMoves(host, vmsByHost.get(host)));
+        for (String name : busyHosts) {
+            List<Vm> movingVms = getHost(name).movingVms;
+            checkParallelMoves(name, movingVms);
+            movingVms.clear();
+        }
         vms.stream()
-                .map(Vm::affinityGroup)
+                .map(state -> state.vm.affinityGroup())
                 .filter(Objects::nonNull)
                 .distinct()
-                .forEach(group -> checkAffinityGroup(group, targets));
-        for (int index = 0; index < vms.size(); index++) {
-            leaveHost(vms.get(index), migrations.get(index).fromHost());
+                .forEach(group -> checkAffinityGroup(group, step));
+        for (VmState state : vms) {
+            leaveHost(state.vm, state.host);
+            state.host = state.target;
         }
-        hostByVm.putAll(targets);
     }
 
     /** Only a group that was split to begin with has members that stay behind: all those on its final host. */
-    private void checkAffinityGroup(String group, Map<String, String> targets) {
-        Set<String> names = affinityGroups.get(group);
-        List<String> awayNames = names.stream()
-                .filter(name -> !Objects.equals(hostByVm.get(name), finalHosts.get(name)))
+    private void checkAffinityGroup(String group, int step) {
+        List<VmState> members = affinityGroups.get(group).stream()
+                .map(name -> Objects.requireNonNull(vmStates.get(name)))
                 .toList();
-        List<String> movingNames = names.stream().filter(targets::containsKey).toList();
+        List<VmState> away = members.stream()
+                .filter(state -> !state.host.equals(state.finalHost))
+                .toList();
+        List<VmState> moving =
+                members.stream().filter(state -> state.step == step).toList();
         checkCondition(
-                (movingNames.size() == names.size() || movingNames.equals(awayNames))
-                        && movingNames.stream().map(targets::get).distinct().count() == 1,
+                (moving.size() == members.size() || moving.equals(away))
+                        && moving.stream().map(state -> state.target).distinct().count() == 1,
                 "affinity_group %s does not move as one",
                 quoteText(group));
     }
 
-    private Vm checkSource(Migration migration) {
-        Vm vm = vmsByName.get(migration.vmName());
-        if (vm == null) {
+    private VmState checkSource(Migration migration) {
+        VmState state = vmStates.get(migration.vmName());
+        if (state == null) {
             throw new VerificationException("VM %s has no current host", quoteText(migration.vmName()));
         }
-        String host = hostByVm.get(vm.name());
-        if (!migration.fromHost().equals(host) || migration.fromHost().equals(migration.toHost())) {
+        Vm vm = state.vm;
+        if (!migration.fromHost().equals(state.host) || migration.fromHost().equals(migration.toHost())) {
             throw new VerificationException(
                     "VM %s cannot move from %s to %s, because it is on %s",
                     quoteText(vm.name()),
                     quoteText(migration.fromHost()),
                     quoteText(migration.toHost()),
-                    quoteText(String.valueOf(host)));
+                    quoteText(state.host));
         }
         if (vm.pinned()) {
             throw new VerificationException("VM %s is pinned", quoteText(vm.name()));
         }
-        if (moveCountByVm.merge(vm.name(), 1, Integer::sum) > MAX_MOVES_PER_VM) {
+        if (++state.moveCount > MAX_MOVES_PER_VM) {
             throw new VerificationException("VM %s moves a third time", quoteText(vm.name()));
         }
-        return vm;
+        return state;
     }
 
     /** Adds the storage of a stopped VM that no move changes. */
     void addStorage(UnplannedVm vm, String host) {
-        BigDecimal[] load = getExactLoad(host);
+        BigDecimal[] load = getHost(host).exactLoad;
         Arrays.setAll(
                 load,
                 dimension -> load[dimension].add(vm.demands()
@@ -208,25 +259,28 @@ public final class MigrationReplay {
                                 workload.getResources().get(dimension).scale()))));
     }
 
-    private BigDecimal[] getExactLoad(String host) {
-        return exactLoads.computeIfAbsent(
-                host,
-                unused -> Collections.nCopies(workload.getResources().size(), BigDecimal.ZERO)
-                        .toArray(BigDecimal[]::new));
+    private HostState getHost(String name) {
+        return hostStates.computeIfAbsent(
+                name, unused -> new HostState(workload.getResources().size()));
     }
 
     void leaveHost(Vm vm, String host) {
-        changeLoad(vm, host, false);
+        changeLoad(vm, getHost(host), false);
     }
 
     void enterHost(Vm vm, String host) {
-        checkCondition(!closedHosts.contains(host), "host %s is in maintenance or unavailable", quoteText(host));
+        if (closedHosts.contains(host)) {
+            throw new VerificationException("host %s is in maintenance or unavailable", quoteText(host));
+        }
         rules.checkAccepted(vm, host);
-        checkAntiAffinity(vm, host);
-        BigInteger[] load = changeLoad(vm, host, true);
-        BigDecimal[] exactLoad = Objects.requireNonNull(exactLoads.get(host));
-        BigDecimal[] peakLoad = peakLoads.computeIfAbsent(host, unused -> exactLoad.clone());
+        HostState state = getHost(host);
+        checkAntiAffinity(vm, state);
+        changeLoad(vm, state, true);
+        BigInteger[] load = state.load;
+        BigDecimal[] exactLoad = state.exactLoad;
+        BigDecimal[] peakLoad = state.peakLoad == null ? exactLoad.clone() : state.peakLoad;
         Arrays.setAll(peakLoad, dimension -> peakLoad[dimension].max(exactLoad[dimension]));
+        state.peakLoad = peakLoad;
         boolean usesHeadroom = false;
         List<Resource> resources = rules.getResources(host);
         List<LoadLimits> hostLimits = limitsByResources.computeIfAbsent(
@@ -246,67 +300,55 @@ public final class MigrationReplay {
     }
 
     /** Takes time for the groups of {@code vm} only, however many VMs {@code host} has. */
-    private void checkAntiAffinity(Vm vm, String host) {
+    private static void checkAntiAffinity(Vm vm, HostState host) {
         if (vm.antiAffinityGroups().isEmpty()) {
             return;
         }
-        Multiset<String> groups = groupsByTarget.computeIfAbsent(host, this::collectGroups);
-        if (vm.antiAffinityGroups().stream().anyMatch(groups::contains)) {
-            String otherName = groupedVms.get(host).stream()
-                    .filter(name -> !Collections.disjoint(Set.copyOf(vm.antiAffinityGroups()), getGroups(name)))
+        if (host.groups == null) {
+            host.groups = HashMultiset.create(
+                    Iterables.concat(Iterables.transform(host.groupedVms.values(), Vm::antiAffinityGroups)));
+        }
+        if (vm.antiAffinityGroups().stream().anyMatch(host.groups::contains)) {
+            Vm other = host.groupedVms.values().stream()
+                    .filter(resident ->
+                            !Collections.disjoint(Set.copyOf(vm.antiAffinityGroups()), resident.antiAffinityGroups()))
                     .findFirst()
                     .orElseThrow();
             throw new VerificationException(
-                    "VM %s joins VM %s of the same anti_affinity_group", quoteText(vm.name()), quoteText(otherName));
+                    "VM %s joins VM %s of the same anti_affinity_group", quoteText(vm.name()), quoteText(other.name()));
         }
-    }
-
-    private Multiset<String> collectGroups(String host) {
-        Multiset<String> groups = HashMultiset.create();
-        groupedVms.get(host).forEach(name -> groups.addAll(getGroups(name)));
-        return groups;
-    }
-
-    private List<String> getGroups(String vmName) {
-        return Objects.requireNonNull(vmsByName.get(vmName)).antiAffinityGroups();
     }
 
     private void checkParallelMoves(String host, List<Vm> vms) {
         String group = vms.get(0).affinityGroup();
-        checkCondition(
-                vms.size() <= maxParallelMoves
-                        || (group != null && vms.stream().allMatch(vm -> group.equals(vm.affinityGroup()))),
-                "host %s has %d moves at once, above max_parallel_moves (%d)",
-                quoteText(host),
-                vms.size(),
-                maxParallelMoves);
+        if (vms.size() > maxParallelMoves
+                && (group == null || !vms.stream().allMatch(vm -> group.equals(vm.affinityGroup())))) {
+            throw new VerificationException(
+                    "host %s has %d moves at once, above max_parallel_moves (%d)",
+                    quoteText(host), vms.size(), maxParallelMoves);
+        }
     }
 
-    @CanIgnoreReturnValue
-    private BigInteger[] changeLoad(Vm vm, String host, boolean enters) {
-        BigInteger[] load = loads.computeIfAbsent(
-                host,
-                unused -> Collections.nCopies(vm.demands().size(), BigInteger.ZERO)
-                        .toArray(BigInteger[]::new));
-        Arrays.setAll(load, dimension -> {
+    private void changeLoad(Vm vm, HostState host, boolean enters) {
+        Arrays.setAll(host.load, dimension -> {
             long demand = vm.demands().get(dimension);
-            return load[dimension].add(BigInteger.valueOf(enters ? demand : -demand));
+            return host.load[dimension].add(BigInteger.valueOf(enters ? demand : -demand));
         });
-        changeExactLoad(vm, host, enters);
-        Multiset<String> groups = groupsByTarget.get(host);
-        if (groups != null) {
-            vm.antiAffinityGroups().forEach(enters ? groups::add : groups::remove);
+        changeExactLoad(vm, host.exactLoad, enters);
+        if (vm.antiAffinityGroups().isEmpty()) {
+            return;
         }
-        if (!enters) {
-            groupedVms.remove(host, vm.name());
-        } else if (!vm.antiAffinityGroups().isEmpty()) {
-            groupedVms.put(host, vm.name());
+        if (host.groups != null) {
+            vm.antiAffinityGroups().forEach(enters ? host.groups::add : host.groups::remove);
         }
-        return load;
+        if (enters) {
+            host.groupedVms.put(vm.name(), vm);
+        } else {
+            host.groupedVms.remove(vm.name());
+        }
     }
 
-    private void changeExactLoad(Vm vm, String host, boolean enters) {
-        BigDecimal[] load = getExactLoad(host);
+    private void changeExactLoad(Vm vm, BigDecimal[] load, boolean enters) {
         Arrays.setAll(load, dimension -> {
             BigDecimal demand = vm.exactDemands().isEmpty()
                     ? BigDecimal.valueOf(vm.demands().get(dimension))
