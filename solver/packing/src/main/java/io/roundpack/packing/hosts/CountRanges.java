@@ -73,12 +73,8 @@ final class CountRanges {
                 && IntStream.range(0, highest.length).allMatch(index -> highest[index] <= maxClassCounts[index]);
     }
 
-    /** Returns the sum of {@code thresholds} over the hosts with the highest ones per cost, one of them in part. The node is not empty. */
-    BigInteger computeMaxSum(List<BigInteger> thresholds) {
-        List<Integer> ranking = IntStream.range(0, minCounts.length)
-                .boxed()
-                .sorted((first, second) -> compareRatios(thresholds, second, first))
-                .toList();
+    /** Returns the sum of {@code thresholds} over the hosts with the highest ones per cost, one of them in part. The node is not empty, and {@code ranking} is that of {@link #rankTypes}. */
+    BigInteger computeMaxSum(List<BigInteger> thresholds, int[] ranking) {
         int[] counts = minCounts.clone();
         int[] classCounts = sumByClass(counts);
         for (int hostType : ranking) {
@@ -97,12 +93,27 @@ final class CountRanges {
             long cost = supply.getCost(hostType);
             long addedCost = Math.min(freeCost, cost * freeCount);
             freeCost -= addedCost;
-            sum = sum.add(thresholds
-                    .get(hostType)
-                    .multiply(BigInteger.valueOf(cost * counts[hostType] + addedCost))
-                    .divide(BigInteger.valueOf(cost)));
+            long typeCost = cost * counts[hostType] + addedCost;
+            BigInteger threshold = thresholds.get(hostType);
+            if (typeCost != 0 && threshold.signum() != 0) {
+                sum = sum.add(
+                        typeCost == cost
+                                ? threshold
+                                : threshold
+                                        .multiply(BigInteger.valueOf(typeCost))
+                                        .divide(BigInteger.valueOf(cost)));
+            }
         }
         return sum;
+    }
+
+    /** Returns the host types by descending threshold per cost, which does not depend on the ranges. */
+    int[] rankTypes(List<BigInteger> thresholds) {
+        return IntStream.range(0, minCounts.length)
+                .boxed()
+                .sorted((first, second) -> compareRatios(thresholds, second, first))
+                .mapToInt(Integer::intValue)
+                .toArray();
     }
 
     private int compareRatios(List<BigInteger> thresholds, int firstType, int secondType) {

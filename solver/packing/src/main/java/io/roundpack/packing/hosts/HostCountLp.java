@@ -1,6 +1,7 @@
 package io.roundpack.packing.hosts;
 
 import com.google.common.primitives.Doubles;
+import com.google.common.primitives.ImmutableDoubleArray;
 import io.roundpack.packing.node.AvailableHosts;
 import io.roundpack.packing.node.HostCut;
 import io.roundpack.packing.simplex.DualSimplex;
@@ -10,7 +11,9 @@ import io.roundpack.search.WorkBudget;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /** The LP that minimizes the cost of the hosts within bounds on their counts, subject to cuts. Its results are only proposals. */
@@ -19,6 +22,9 @@ final class HostCountLp {
     private static final double VIOLATION_COST = 1e6;
 
     private static final int ITERATIONS_PER_ROW = 50;
+    /** The simplex takes a step over all columns for each one that it raises, so from this count on, equal types share a column. */
+    private static final int MIN_MERGED_TYPE_COUNT = 500;
+
     private static final double MAX_MULTIPLIER = 0x1p60;
 
     /** By host type. */
@@ -55,7 +61,8 @@ final class HostCountLp {
                     deficit / scales[row], hosts.getSupply().hasCosts() ? -maxActivity : -1, maxActivity);
         }
         // The columns are the rows' surpluses, the counts above their minimum, and the violation.
-        int columnCount = rowCount + minCounts.length + 1;
+        int[] firstTypes = findFirstEqualTypes(hosts, rows, minCounts.length);
+        int columnCount = rowCount + (int) Arrays.stream(firstTypes).distinct().count() + 1;
         double[] costs = new double[columnCount];
         double[] upperBounds = new double[columnCount];
         Arrays.fill(upperBounds, 3 * maxActivity);
@@ -64,10 +71,20 @@ final class HostCountLp {
             columns.addEntry(row, 1);
             columns.finishVector();
         }
+        int[] freeCounts = new int[minCounts.length];
         for (int hostType = 0; hostType < minCounts.length; hostType++) {
-            costs[rowCount + hostType] = hosts.getRelativeCost(hostType);
-            upperBounds[rowCount + hostType] = maxCounts[hostType] - minCounts[hostType];
-            for (int row = 0; row < rowCount && minCounts[hostType] < maxCounts[hostType]; row++) {
+            freeCounts[firstTypes[hostType]] += maxCounts[hostType] - minCounts[hostType];
+        }
+        int[] columnByType = new int[minCounts.length];
+        for (int hostType = 0, column = rowCount; hostType < minCounts.length; hostType++) {
+            if (firstTypes[hostType] != hostType) {
+                columnByType[hostType] = columnByType[firstTypes[hostType]];
+                continue;
+            }
+            columnByType[hostType] = column;
+            costs[column] = hosts.getRelativeCost(hostType);
+            upperBounds[column++] = freeCounts[hostType];
+            for (int row = 0; row < rowCount && freeCounts[hostType] > 0; row++) {
                 if (rows[row][hostType] != 0) {
                     columns.addEntry(row, -rows[row][hostType] / scales[row]);
                 }
@@ -90,13 +107,35 @@ final class HostCountLp {
         double[] values = simplex.computeValues();
         surpluses = Arrays.copyOf(values, cuts.size());
         counts = new double[minCounts.length];
-        Arrays.setAll(counts, hostType -> minCounts[hostType] + values[rowCount + hostType]);
+        for (int hostType = counts.length - 1; hostType >= 0; hostType--) {
+            double value = values[columnByType[hostType]];
+            double share = firstTypes[hostType] == hostType
+                    ? value
+                    : Doubles.constrainToRange(value, 0, maxCounts[hostType] - minCounts[hostType]);
+            values[columnByType[hostType]] -= share;
+            counts[hostType] = minCounts[hostType] + share;
+        }
         double[] duals = new double[cuts.size()];
         Arrays.setAll(duals, row -> -simplex.getDual(row) > 1e-9 ? -simplex.getDual(row) / scales[row] : 0);
         double maxDual = Math.max(Double.MIN_NORMAL, Doubles.max(duals));
         multipliers = Arrays.stream(duals)
                 .mapToLong(dual -> (long) (dual / maxDual * MAX_MULTIPLIER))
                 .toArray();
+    }
+
+    /** Returns for each host type the first one with the same cost and coefficients, or itself if there are few types. */
+    private static int[] findFirstEqualTypes(AvailableHosts hosts, double[][] rows, int typeCount) {
+        int[] firstTypes = IntStream.range(0, typeCount).toArray();
+        Map<ImmutableDoubleArray, Integer> firstTypeByColumn = new HashMap<>();
+        for (int hostType = 1; hostType < typeCount && typeCount >= MIN_MERGED_TYPE_COUNT; hostType++) {
+            ImmutableDoubleArray.Builder column = ImmutableDoubleArray.builder(rows.length + 1);
+            for (double[] row : rows) {
+                column.add(row[hostType]);
+            }
+            firstTypes[hostType] = firstTypeByColumn.merge(
+                    column.add(hosts.getRelativeCost(hostType)).build(), hostType, Math::min);
+        }
+        return firstTypes;
     }
 
     /** Returns a row for each cut, and then for each limit of a cost class that its types' ranges do not imply. */

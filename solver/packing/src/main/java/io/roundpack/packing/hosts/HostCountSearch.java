@@ -3,6 +3,7 @@ package io.roundpack.packing.hosts;
 import static io.roundpack.model.HostSupply.UNLIMITED_TYPE;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.MapMaker;
 import com.google.common.primitives.Ints;
 import io.roundpack.model.HostSupply;
 import io.roundpack.packing.node.AvailableHosts;
@@ -49,6 +50,10 @@ public final class HostCountSearch {
     private final List<HostCut> cuts;
     private final WorkBudget budget;
     private final long splitEndWork;
+
+    /** Each tree tests the same cuts. The keys are compared by identity, and those of the trees' sums are soon unreachable. */
+    private final Map<List<BigInteger>, int[]> rankings =
+            new MapMaker().weakKeys().concurrencyLevel(1).makeMap();
 
     /** The sum of the cuts by the duals of the root's LP, which is the same for every bound that needs no added host. */
     private @Nullable Sum rootSum;
@@ -272,7 +277,9 @@ public final class HostCountSearch {
 
         private boolean isViolated(BigInteger total, List<BigInteger> thresholds) {
             budget.charge((long) THRESHOLD_WORK * thresholds.size());
-            return ranges.computeMaxSum(thresholds).compareTo(total) < 0;
+            return ranges.computeMaxSum(thresholds, rankings.computeIfAbsent(thresholds, ranges::rankTypes))
+                            .compareTo(total)
+                    < 0;
         }
 
         private int addCut(HostTypeCut definition) {

@@ -17,6 +17,7 @@ import io.roundpack.records.packing.ConflictGroupCut;
 import io.roundpack.records.packing.HostTypeCut;
 import io.roundpack.search.WorkBudget;
 import java.math.BigInteger;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -57,6 +58,41 @@ class HostCountSearchTest {
             splitCount += certificate.getHostTypes().getStepsCount() > 1 ? 1 : 0;
         }
         assertThat(splitCount).isPositive();
+    }
+
+    /** Lists of allowed hosts make each host a type, although the cuts cannot tell most of them apart. */
+    @Test
+    void workGrowsLinearlyWithTheNumberOfEqualTypes() {
+        assertThat(countWorkForEqualTypes(8000)).isLessThan(6 * countWorkForEqualTypes(2000));
+    }
+
+    /** Each cut needs a quarter of the hosts, among the even or the odd types. So only their sum proves the bound. */
+    private static long countWorkForEqualTypes(int typeCount) {
+        HostSupply supply = new HostSupply(
+                Collections.nCopies(typeCount, new HostType(ImmutableLongArray.of(1), 0, 1, 1)),
+                List.of(),
+                ImmutableIntArray.of(),
+                0);
+        PackingNode node =
+                new RootTypes(new Instance(new long[] {1}, new long[][] {{0}}, new int[1][0], supply)).getNode();
+        List<HostCut> cuts = IntStream.range(0, 2)
+                .mapToObj(parity -> new HostCut(
+                        HostTypeCut.newBuilder()
+                                .setConflictGroup(ConflictGroupCut.newBuilder().setGroup(parity))
+                                .build(),
+                        BigInteger.valueOf(typeCount / 4),
+                        IntStream.rangeClosed(0, typeCount)
+                                .mapToObj(hostType -> BigInteger.valueOf(hostType % 2 == parity ? 1 : 0))
+                                .toList()))
+                .toList();
+        WorkBudget budget = new WorkBudget(Long.MAX_VALUE);
+
+        assertThat(new HostCountSearch(node, cuts, budget)
+                        .findHighestBound(0, typeCount)
+                        .orElseThrow()
+                        .getBound())
+                .isEqualTo(typeCount / 2);
+        return budget.getUsed();
     }
 
     private static HostCut drawCut(int index, int typeCount, SeededRandom random) {
