@@ -6,7 +6,9 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
 import com.google.common.io.Closer;
+import io.roundpack.deadline.OutputDelay;
 import io.roundpack.deadline.RunDeadlines;
+import io.roundpack.deadline.StagingGroup;
 import io.roundpack.deadline.WriteTime;
 import io.roundpack.execution.LocalWorkers;
 import io.roundpack.execution.cluster.RunFetcher;
@@ -50,6 +52,8 @@ public final class FleetRun implements Closeable {
     private static final Duration RESERVE = Duration.ofMillis(300);
     private static final Duration RESERVE_PER_CLUSTER = Duration.ofMillis(30);
     private static final int MAX_RESERVE_DIVISOR = 4;
+    /** With more, the files of the clusters take most of the output, and the setup has measured those. */
+    private static final int MAX_STAGED_CLUSTER_COUNT = 128;
 
     private final SiteDirectory directory;
     /** In the order of the index once the setup is complete. */
@@ -303,7 +307,7 @@ public final class FleetRun implements Closeable {
 
     /** Starts all runs on their cluster, as {@link Run#submit} does. */
     public void submit() throws IOException {
-        Duration outputDelay = estimateOutputDelay();
+        OutputDelay outputDelay = createOutputDelay();
         runForEachCluster(directory, cluster -> {
             getRun(cluster).submitRun(outputDelay);
             return cluster;
@@ -317,17 +321,22 @@ public final class FleetRun implements Closeable {
      * @throws IOException if a run has no result. The others have theirs by then.
      */
     public FleetResult solve(Function<String, ProgressListener> listeners) throws IOException, InterruptedException {
+        return solve(listeners, createOutputDelay());
+    }
+
+    FleetResult solve(Function<String, ProgressListener> listeners, OutputDelay outputDelay)
+            throws IOException, InterruptedException {
         List<ProgressListener> clusterListeners =
                 directory.getIndex().clusterNames().stream().map(listeners).toList();
-        Duration outputDelay = estimateOutputDelay();
         SiteDelivery delivery = new SiteDelivery(directory);
         runs.values().forEach(run -> delivery.addDirectory(run.getDirectory()));
         openFailures.forEach(
                 (cluster, failure) -> new ListenerQueue(clusterListeners.get(cluster), failure::addSuppressed)
                         .onWarning("Only the other clusters continue. " + failure.getMessage()));
-        try {
-            FleetResult fleet = delivery.collectResults(
-                    cluster -> getRun(cluster).produceResult(clusterListeners.get(cluster), outputDelay));
+        try (StagingGroup group = delivery.createStagingGroup()) {
+            FleetResult fleet = delivery.collectResults(cluster -> getRun(cluster)
+                    .produceResult(
+                            clusterListeners.get(cluster), outputDelay, delivery.getResultFiles(cluster), group));
             return new FleetResult(
                     runForEachCluster(directory, cluster -> {
                         Run run = getRun(cluster);
@@ -343,26 +352,53 @@ public final class FleetRun implements Closeable {
         }
     }
 
+    private OutputDelay createOutputDelay() {
+        List<WriteTime> writeTimes =
+                runs.values().stream().map(run -> run.getSetup().writeTime()).toList();
+        // Between the steps of one run, the span also has the time in which others formatted their input.
+        Duration writeTime = Comparators.min(
+                WriteTime.computeSpan(writeTimes).estimateSyncs(countSyncs()),
+                writeTimes.stream()
+                        .map(time -> time.estimateSyncs(countSyncs()))
+                        .reduce(Duration.ZERO, Duration::plus));
+        Run largest = findLargestRun();
+        Duration siteOutputTime = estimateParallelOutputs(runs.values().stream().filter(run -> !run.equals(largest)));
+        return new OutputDelay(
+                estimateOutputDelay(),
+                subtractSiteReserve(writeTime),
+                estimateOtherOutputs().minus(siteOutputTime),
+                runs.size() <= MAX_STAGED_CLUSTER_COUNT);
+    }
+
     /** Returns the part of {@link #estimateOutputTime} that the runs' deadlines do not already leave. */
     Duration estimateOutputDelay() {
+        return subtractSiteReserve(estimateOutputTime());
+    }
+
+    private Duration subtractSiteReserve(Duration time) {
         long reserveMillis = runs.values().stream()
                 .mapToLong(run -> run.getSetup().runFile().getSiteReserveMillis())
                 .min()
                 .orElseThrow();
-        return Comparators.max(Duration.ZERO, estimateOutputTime().minusMillis(reserveMillis));
+        return Comparators.max(Duration.ZERO, time.minusMillis(reserveMillis));
+    }
+
+    private int countResults() {
+        return directory.getIndex().limits().equals(SiteLimits.NONE) ? 1 : 2;
+    }
+
+    private int countSyncs() {
+        return countResults() * WriteTime.RESULT_SYNC_COUNT + WriteTime.TOTALS_SYNC_COUNT;
     }
 
     /** All runs write their results at once, on the same cores and disk, and the totals follow. */
     Duration estimateOutputTime() {
         List<RunSetup> setups = runs.values().stream().map(Run::getSetup).toList();
-        int resultCount = directory.getIndex().limits().equals(SiteLimits.NONE) ? 1 : 2;
         Duration otherOutputTime = estimateOtherOutputs();
         return WriteTime.computeSpan(setups.stream().map(RunSetup::writeTime).toList())
-                .estimateWrites(
-                        resultCount * WriteTime.RESULT_SYNC_COUNT + WriteTime.TOTALS_SYNC_COUNT,
-                        otherOutputTime.plusMillis(estimateOutputMillis(findLargestRun())))
+                .estimateWrites(countSyncs(), otherOutputTime.plusMillis(estimateOutputMillis(findLargestRun())))
                 .plus(otherOutputTime)
-                .plus(estimateParallelOutputs(runs.values().stream()).multipliedBy(resultCount - 1));
+                .plus(estimateParallelOutputs(runs.values().stream()).multipliedBy(countResults() - 1));
     }
 
     /**

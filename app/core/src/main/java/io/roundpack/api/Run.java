@@ -4,8 +4,11 @@ import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Futures;
 import io.grpc.Deadline;
 import io.roundpack.deadline.CpuPermit;
+import io.roundpack.deadline.OutputDelay;
+import io.roundpack.deadline.OutputForecast;
 import io.roundpack.deadline.PendingOutput;
 import io.roundpack.deadline.RunDeadlines;
+import io.roundpack.deadline.StagingGroup;
 import io.roundpack.deadline.StagingSchedule;
 import io.roundpack.deadline.WriteTime;
 import io.roundpack.engine.RoundReport;
@@ -181,8 +184,12 @@ public final class Run implements Closeable {
     }
 
     /** The search ends when that of {@link #produceResult} would, so a command that waits for it can meet the deadline. */
-    void submitRun(Duration outputDelay) throws IOException {
-        launcher.submitRun(createDeadlines(outputDelay));
+    void submitRun(OutputDelay outputDelay) throws IOException {
+        RunDeadlines deadlines = createDeadlines(outputDelay.estimatedTime());
+        launcher.submitRun(outputDelay
+                .createSchedule(deadlines)
+                .map(schedule -> schedule.createDeadlines(OutputForecast.NONE))
+                .orElse(deadlines));
     }
 
     private RunDeadlines createDeadlines(Duration outputDelay) {
@@ -202,8 +209,15 @@ public final class Run implements Closeable {
      * @throws IOException if no round is committed or the files cannot be written
      */
     public RunResult solve(ProgressListener listener) throws IOException, InterruptedException {
+        return solve(listener, estimateOutputDelay());
+    }
+
+    RunResult solve(ProgressListener listener, OutputDelay outputDelay) throws IOException, InterruptedException {
         ResultFiles files = new ResultFiles(directory);
-        Delivery delivery = produceResult(listener, estimateOutputDelay(), Optional.of(files));
+        Delivery delivery;
+        try (StagingGroup group = StagingGroup.createForSingleRun()) {
+            delivery = produceResult(listener, outputDelay, files, group);
+        }
         RunResult result;
         try (CpuPermit unused = CpuPermit.acquire(directory, delivery.reported())) {
             result = files.publishResult(delivery);
@@ -221,10 +235,15 @@ public final class Run implements Closeable {
                 .orElse(result);
     }
 
-    private Duration estimateOutputDelay() {
-        return setup.writeTime()
-                .estimateWrites(WriteTime.RESULT_SYNC_COUNT, estimateAllOutputs())
-                .plus(estimateOtherOutputs());
+    private OutputDelay estimateOutputDelay() {
+        Duration otherOutputTime = estimateOtherOutputs();
+        return new OutputDelay(
+                setup.writeTime()
+                        .estimateWrites(WriteTime.RESULT_SYNC_COUNT, estimateAllOutputs())
+                        .plus(otherOutputTime),
+                setup.writeTime().estimateSyncs(WriteTime.RESULT_SYNC_COUNT),
+                otherOutputTime,
+                /* allowsStaging= */ true);
     }
 
     /** Returns the time for which the outputs of the other runs of this process may occupy its cores. */
@@ -255,16 +274,11 @@ public final class Run implements Closeable {
     /**
      * As {@link #solve}, but the result is not published, and {@code listener} may not have received all rounds yet.
      *
-     * @param outputDelay what the disk and the other runs of this process add to the time of the output
+     * @param files will publish the result
      */
-    Delivery produceResult(ProgressListener listener, Duration outputDelay) throws IOException, InterruptedException {
-        return produceResult(listener, outputDelay, Optional.empty());
-    }
-
-    /** @param files present if they will publish the result as it is, so that one can be staged */
-    Delivery produceResult(ProgressListener listener, Duration outputDelay, Optional<ResultFiles> files)
+    Delivery produceResult(ProgressListener listener, OutputDelay outputDelay, ResultFiles files, StagingGroup group)
             throws IOException, InterruptedException {
-        RunDeadlines deadlines = createDeadlines(outputDelay);
+        RunDeadlines deadlines = createDeadlines(outputDelay.estimatedTime());
         ResultProducer producer = new ResultProducer(setup, deadlines);
         ListenerQueue queue = new ListenerQueue(listener, monitor::reportFailure);
         listenerQueue = queue;
@@ -287,16 +301,9 @@ public final class Run implements Closeable {
                             monitor::isStopRequested);
         }
         LOGGER.info("Run {} starts with code version {}", getId(), TaskCode.getVersion());
-        // A cluster learns the end of its search with the submission, before any output could be measured.
-        Optional<StagingSchedule> schedule = files.isEmpty() || setup.client() != null
-                ? Optional.empty()
-                : StagingSchedule.create(
-                        deadlines,
-                        setup.writeTime().estimateSyncs(WriteTime.RESULT_SYNC_COUNT),
-                        estimateOtherOutputs());
-        try (Finisher finisher = schedule.isPresent()
-                ? new StagedFinisher(schedule.get(), producer, files.orElseThrow())
-                : () -> deadlines) {
+        Optional<StagingSchedule> schedule = outputDelay.createSchedule(deadlines);
+        try (Finisher finisher =
+                schedule.isPresent() ? new StagedFinisher(schedule.get(), group, producer, files) : () -> deadlines) {
             return searchResult(producer, queue, finisher);
         }
     }
@@ -305,11 +312,14 @@ public final class Run implements Closeable {
             throws IOException, InterruptedException {
         RunDeadlines deadlines = finisher.getDeadlines();
         boolean hasRound = directory.getStore().countCommits() > 0;
-        Execution execution = launcher.startExecution(queue, deadlines, finisher::awaitSearchTime);
+        Execution execution = launcher.startExecution(queue, finisher);
         Supplier<Future<?>> shutdown = Suppliers.memoize(execution::shutDown);
         try {
             listenerDeadline = ClusterExecution.selectCutoff(setup.selectExecutionMode(), deadlines);
-            Stop stop = monitor.runExecution(execution, listenerDeadline, deadlines.outputTime(), hasRound, () -> {
+            Supplier<Deadline> cutoff = deadlines.result().isExpired()
+                    ? () -> listenerDeadline
+                    : () -> finisher.getDeadlines().cutoff();
+            Stop stop = monitor.runExecution(execution, cutoff, deadlines.outputTime(), hasRound, () -> {
                 reportRounds(queue, finisher);
                 producer.prepareResult();
             });

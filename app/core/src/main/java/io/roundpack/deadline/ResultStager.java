@@ -3,36 +3,55 @@ package io.roundpack.deadline;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
+import com.google.common.collect.Comparators;
 import io.grpc.Deadline;
+import io.roundpack.engine.TimeForecast;
 import io.roundpack.runtime.RunThreads;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a finished result of a recent round in memory while the search runs, and measures how long it takes. If the result of
- * the last round is late, an equivalent staged one replaces it. Thread-safe.
+ * the last round is late, the staged one replaces it. It has no thread between its stagings. Thread-safe.
  */
 public final class ResultStager<T> implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ResultStager.class);
+    /** Stagings are at least this part of the remaining time apart, so a long run has about ten. */
+    private static final int PAUSE_DIVISOR = 4;
 
     private final StagingSchedule schedule;
-    private final Builder<T> stagedBuilder;
+    private final StagingGroup group;
+    private final Source<T> source;
 
     // Guarded by this.
+    private final List<Future<?>> stagings = new ArrayList<>();
     private @Nullable T staged;
     private Duration stagingTime = Duration.ZERO;
+    /** The number of the staging that built {@link #staged}. The first has number 1. */
+    private int stagedNumber;
+
+    private int runningCount;
+    private @Nullable Deadline firstStart;
+    private Deadline nextStart;
+    private Future<?> timer = CompletableFuture.completedFuture(null);
     private boolean isOutdated;
-    private boolean hasAttempted;
+    private boolean hasOvertimeStaging;
     private boolean hasSearchEnded;
+    private boolean isStopped;
     private boolean isClosed;
 
     /** Builds a result that needs only to be written. It writes no file, since it may be abandoned. */
@@ -40,38 +59,90 @@ public final class ResultStager<T> implements AutoCloseable {
         T buildResult() throws IOException;
     }
 
-    /** @param stagedBuilder builds the result of the latest round, on a thread of this stager */
-    public ResultStager(StagingSchedule schedule, Builder<T> stagedBuilder) {
-        this.schedule = schedule;
-        this.stagedBuilder = stagedBuilder;
+    /** Builds the result of the latest round, on a thread of the group. */
+    public interface Source<T> extends Builder<T> {
+        /** Returns what the result of the latest round will take, if {@code result} has taken {@code time}. */
+        default Duration predictTime(T result, Duration time) {
+            return time;
+        }
+
+        default boolean lacksSearch(T result) {
+            return false;
+        }
     }
 
-    public void startStaging() {
-        RunThreads.EXECUTOR.execute(this::stageResults);
+    public ResultStager(StagingSchedule schedule, StagingGroup group, Source<T> source) {
+        this.schedule = schedule;
+        this.group = group;
+        this.source = source;
+        nextStart = schedule.getStagingStart();
     }
 
     /** Call it when there is a first round, and after each one that changes the result. */
     public synchronized void markOutdated() {
         isOutdated = true;
-        notifyAll();
+        recordTime();
+        scheduleStaging();
     }
 
     public synchronized RunDeadlines getDeadlines() {
-        return schedule.createDeadlines(stagingTime);
+        return schedule.createDeadlines(forecastOutput());
     }
 
-    /** Returns the time that is left for the search. It first waits for a staging that {@link StagingSchedule#precedesSearch}. */
-    public synchronized Duration awaitSearchTime() throws InterruptedException {
-        if (schedule.precedesSearch()) {
-            waitUntil(() -> hasAttempted || isClosed, getDeadlines().search());
+    /** As {@link #getDeadlines}, with the overtime of a run whose staged result lacks a search. */
+    public synchronized RunDeadlines getExtendedDeadlines() {
+        return schedule.createExtendedDeadlines(forecastOutput());
+    }
+
+    public synchronized TimeForecast forecastTime(double slowdown) {
+        OutputForecast forecast = forecastOutput();
+        Duration regularTime =
+                RunDeadlines.getRemainingTime(schedule.createDeadlines(forecast).search());
+        Duration extendedTime = RunDeadlines.getRemainingTime(
+                schedule.createExtendedDeadlines(forecast).search());
+        return new TimeForecast(
+                regularTime,
+                Optional.of(Comparators.max(Duration.ZERO, extendedTime.minus(regularTime)))
+                        .filter(overtime -> forecast.lacksSearch()),
+                slowdown);
+    }
+
+    /** Stages the latest round at once, and waits for that until the end of the search. */
+    public synchronized void awaitLatestStaging() throws InterruptedException {
+        if (isOutdated && !isStopped) {
+            startStaging();
         }
-        return RunDeadlines.getRemainingTime(getDeadlines().search());
+        waitUntil(
+                () -> isStopped || stagedNumber == stagings.size(),
+                () -> getExtendedDeadlines().search());
+    }
+
+    /** Waits for the first staging, if it or another of the group is queued or running. Returns nothing otherwise, or if it fails. */
+    public synchronized Optional<T> awaitFirstStaging() throws InterruptedException {
+        if (stagings.isEmpty() || !group.hasUnmeasuredRun()) {
+            return Optional.empty();
+        }
+        while (staged == null && !isStopped) {
+            wait();
+        }
+        return Optional.ofNullable(staged);
+    }
+
+    /** Waits while the first stagings of the group need the cores of the search: see {@link StagingSchedule#precedesSearch}. */
+    public synchronized void awaitCores() throws InterruptedException {
+        Duration elapsedTime =
+                firstStart == null ? Duration.ZERO : Duration.ofNanos(-firstStart.timeRemaining(NANOSECONDS));
+        if (schedule.precedesSearch(elapsedTime)) {
+            waitUntil(
+                    () -> isStopped || (staged != null && !group.hasUnmeasuredRun()),
+                    () -> getExtendedDeadlines().search());
+        }
     }
 
     /**
      * Returns the result of {@code finalBuilder}, or the staged one if only that is complete at the time of publication.
      *
-     * @param canReplace whether a staged result is still true at that time, and as good as that of the last round
+     * @param canReplace whether a staged result is still true at that time
      */
     public T selectResult(Builder<T> finalBuilder, Predicate<T> canReplace) throws IOException, InterruptedException {
         FutureTask<T> task = new FutureTask<>(finalBuilder::buildResult) {
@@ -84,16 +155,10 @@ public final class ResultStager<T> implements AutoCloseable {
         };
         RunThreads.EXECUTOR.execute(task);
         try {
-            synchronized (this) {
-                hasSearchEnded = true;
-                waitUntil(task::isDone, schedule.getPublication());
-                Deadline deadline = schedule.estimated().result();
-                waitUntil(() -> task.isDone() || staged != null, deadline);
-                // A result that is late anyway should be that of the last round.
-                if (!task.isDone() && staged != null && !deadline.isExpired() && canReplace.test(staged)) {
-                    LOGGER.warn("The result of the last round is late, so the staged one is published");
-                    return staged;
-                }
+            Optional<T> replacement = awaitReplacement(task).filter(canReplace);
+            if (replacement.isPresent() && !task.isDone()) {
+                LOGGER.warn("The result of the last round is late, so the staged one is published");
+                return replacement.get();
             }
             return task.get();
         } catch (ExecutionException e) {
@@ -107,56 +172,137 @@ public final class ResultStager<T> implements AutoCloseable {
         }
     }
 
-    /** Starts no further staging. */
+    /** Returns the staged result once it is due, unless {@code task} ends first. A result that is late anyway should be that of the last round. */
+    private synchronized Optional<T> awaitReplacement(Future<T> task) throws InterruptedException {
+        hasSearchEnded = true;
+        waitUntil(task::isDone, () -> schedule.getPublication(forecastOutput()));
+        Deadline deadline = schedule.estimated().result();
+        waitUntil(() -> task.isDone() || staged != null, () -> deadline);
+        return Optional.ofNullable(staged).filter(result -> !task.isDone() && !deadline.isExpired());
+    }
+
+    /** Starts no further staging, and interrupts those that are running. */
     @Override
     public synchronized void close() {
         isClosed = true;
+        isStopped = true;
+        timer.cancel(false);
+        stagings.forEach(staging -> staging.cancel(true));
+        group.removeRun(this);
         notifyAll();
     }
 
-    private void stageResults() {
-        try {
-            Deadline start = schedule.getStagingStart();
-            while (awaitTurn(start)) {
-                Stopwatch stopwatch = Stopwatch.createStarted();
-                recordResult(stagedBuilder.buildResult(), stopwatch.elapsed());
-                // The search keeps at least half of this core.
-                start = start.offset(stopwatch.elapsed().toNanos() - start.timeRemaining(NANOSECONDS), NANOSECONDS);
-            }
-        } catch (IOException | InterruptedException | RuntimeException | OutOfMemoryError e) {
-            // The result of the last round reports a lasting failure.
-            LOGGER.info("No further result is staged", e);
-        } finally {
-            synchronized (this) {
-                hasAttempted = true;
-                notifyAll();
-            }
+    private OutputForecast forecastOutput() {
+        return group.forecastOutput(this, staged != null && source.lacksSearch(staged));
+    }
+
+    private void recordTime() {
+        if (staged != null && !isClosed) {
+            group.recordTime(this, source.predictTime(staged, stagingTime));
         }
     }
 
-    /** Returns false instead once the last round's result needs the cores. After an early end of the search, a first staging still protects it. */
-    private synchronized boolean awaitTurn(Deadline start) throws InterruptedException {
-        Deadline end = getDeadlines().search().offset(-stagingTime.toNanos() / 2, NANOSECONDS);
-        waitUntil(() -> isClosed, start.minimum(end));
-        waitUntil(() -> isClosed || isOutdated, end);
-        isOutdated = false;
-        return !isClosed && !end.isExpired() && !(hasSearchEnded && hasAttempted);
+    /** Starts a staging if one is due, and otherwise checks again later. */
+    private synchronized void scheduleStaging() {
+        timer.cancel(false);
+        Optional<Deadline> start = isOutdated && !isStopped ? selectStart() : Optional.empty();
+        if (start.filter(Deadline::isExpired).isPresent()) {
+            startStaging();
+        } else if (start.isPresent()) {
+            CompletableFuture<Boolean> timeout = new CompletableFuture<Boolean>()
+                    .completeOnTimeout(true, RunDeadlines.computePollNanos(start.get()), NANOSECONDS);
+            var unused = timeout.thenRunAsync(this::scheduleStaging, RunThreads.EXECUTOR);
+            timer = timeout;
+        }
     }
 
-    private synchronized void recordResult(T result, Duration time) {
+    private void startStaging() {
+        isOutdated = false;
+        runningCount++;
+        firstStart = stagings.isEmpty() ? getNow() : firstStart;
+        hasOvertimeStaging |= !stagings.isEmpty() && getDeadlines().search().isExpired();
+        int number = stagings.size() + 1;
+        stagings.add(group.submitStaging(this, () -> stageResult(number)));
+    }
+
+    /** Returns nothing while the result of the last round needs the cores, or a running staging decides. */
+    private Optional<Deadline> selectStart() {
+        if (stagings.isEmpty()) {
+            // After an early end of the search, a first staging still protects its result.
+            return Optional.of(nextStart);
+        } else if (hasSearchEnded || staged == null) {
+            return Optional.empty();
+        }
+        OutputForecast forecast = forecastOutput();
+        Deadline end = schedule.createDeadlines(forecast).search();
+        Deadline latestStart = end.offset(-stagingTime.toNanos() / 2, NANOSECONDS);
+        if (runningCount == 0 && Comparators.max(nextStart, getNow()).isBefore(latestStart)) {
+            return Optional.of(nextStart);
+        }
+        // In the overtime, a staging takes the place of the last result, and ends the search if it is executable.
+        boolean hasOvertime =
+                end.isBefore(schedule.createExtendedDeadlines(forecast).search());
+        return hasOvertime && (runningCount == 0 || !hasOvertimeStaging) ? Optional.of(end) : Optional.empty();
+    }
+
+    private void stageResult(int number) {
+        try {
+            Deadline start = getNow();
+            T result = source.buildResult();
+            recordResult(result, number, Duration.ofNanos(-start.timeRemaining(NANOSECONDS)));
+        } catch (IOException | RuntimeException | Error e) {
+            recordFailure(e);
+            return;
+        }
+        if (!getExtendedDeadlines().search().isExpired()) {
+            group.measureTotals();
+        }
+    }
+
+    private synchronized void recordResult(T result, int number, Duration time) {
+        runningCount--;
+        if (number > stagedNumber) {
+            staged = result;
+            stagedNumber = number;
+            stagingTime = time;
+            recordTime();
+        }
+        Duration remainingTime = RunDeadlines.getRemainingTime(getDeadlines().search());
         LOGGER.info(
-                "Staged a result in {} ms. Its writes are expected to take {} ms",
+                "Staged a result in {} ms. The search has {} ms left, and the writes are expected to take {} ms",
                 time.toMillis(),
+                remainingTime.toMillis(),
                 schedule.writeTime().toMillis());
-        staged = result;
-        stagingTime = hasAttempted ? time : schedule.extrapolateFirstStaging(time);
-        hasAttempted = true;
+        // The search keeps at least half of this core.
+        nextStart = getNow().offset(
+                        Comparators.max(time, remainingTime.dividedBy(PAUSE_DIVISOR))
+                                .toNanos(),
+                        NANOSECONDS);
+        scheduleStaging();
         notifyAll();
     }
 
-    private void waitUntil(BooleanSupplier condition, Deadline deadline) throws InterruptedException {
-        while (!condition.getAsBoolean() && !deadline.isExpired()) {
-            NANOSECONDS.timedWait(this, deadline.timeRemaining(NANOSECONDS));
+    /** The result of the last round reports a lasting failure. */
+    private synchronized void recordFailure(Throwable failure) {
+        if (!isStopped) {
+            LOGGER.info("No further result is staged", failure);
+            group.recordTime(this, stagingTime);
+        }
+        isStopped = true;
+        notifyAll();
+    }
+
+    /** Returns the present instant on the clock of the schedule. */
+    private Deadline getNow() {
+        Deadline result = schedule.estimated().result();
+        return result.offset(-result.timeRemaining(NANOSECONDS), NANOSECONDS);
+    }
+
+    /** The other runs of the group change {@code condition} and {@code deadline} without a notification. */
+    private void waitUntil(BooleanSupplier condition, Supplier<Deadline> deadline) throws InterruptedException {
+        while (!condition.getAsBoolean() && !deadline.get().isExpired()) {
+            NANOSECONDS.timedWait(
+                    this, Math.min(RunDeadlines.POLL_NANOS, deadline.get().timeRemaining(NANOSECONDS)));
         }
     }
 }

@@ -34,8 +34,6 @@ public record RunDeadlines(Deadline search, Deadline cutoff, Deadline result, Du
     private static final int COLD_VM_COUNT = 20_000;
     /** An entry is one demand or one group membership. */
     private static final int ENTRIES_PER_RESERVE_MILLISECOND = 80;
-    /** The same for an input whose output lasts long enough for its code to be optimized. */
-    private static final int ENTRIES_PER_OPTIMIZED_MILLISECOND = 200;
     /** A sample is checked, but has no cell in the CSV files or the report. */
     private static final int SAMPLES_PER_ENTRY = 2;
 
@@ -65,6 +63,11 @@ public record RunDeadlines(Deadline search, Deadline cutoff, Deadline result, Du
 
     /** The share of the reserve that follows the cutoff. */
     static final double CUTOFF_SHARE = 0.75;
+
+    /** A measurement may move a deadline, so whoever waits for one reads it again. */
+    static final long POLL_NANOS = MILLISECONDS.toNanos(100);
+
+    private static final int POLL_DIVISOR = 16;
 
     public static final Duration LATE_SPARE_TIME = Duration.ofSeconds(20);
 
@@ -136,10 +139,7 @@ public record RunDeadlines(Deadline search, Deadline cutoff, Deadline result, Du
         long entryCount = IntStream.range(0, instance.getItemCount())
                 .mapToLong(item -> demandCount + instance.copyConflictGroups(item).length)
                 .sum();
-        return Longs.max(
-                        vmMillis,
-                        Math.min(MAX_RESERVE_MILLIS, entryCount / ENTRIES_PER_RESERVE_MILLISECOND),
-                        entryCount / ENTRIES_PER_OPTIMIZED_MILLISECOND)
+        return Math.max(vmMillis, Math.min(MAX_RESERVE_MILLIS, entryCount / ENTRIES_PER_RESERVE_MILLISECOND))
                 + coldVmCount / VMS_PER_REPLAY_MILLISECOND
                 + estimateTargetTestCount(workload) / TARGET_TESTS_PER_MILLISECOND;
     }
@@ -200,6 +200,12 @@ public record RunDeadlines(Deadline search, Deadline cutoff, Deadline result, Du
         return Comparators.min(
                 getRemainingTime(result).dividedBy(FALLBACK_TIME_DIVISOR),
                 getRemainingTime(result.offset(-outputTime.toNanos(), NANOSECONDS)));
+    }
+
+    /** Returns how long to wait for a {@code deadline} that may move. A distant one is read rarely. */
+    public static long computePollNanos(Deadline deadline) {
+        long remainingNanos = deadline.timeRemaining(NANOSECONDS);
+        return Math.min(remainingNanos, Math.max(POLL_NANOS, remainingNanos / POLL_DIVISOR));
     }
 
     /** Returns the time until {@code deadline}, or zero after it. */

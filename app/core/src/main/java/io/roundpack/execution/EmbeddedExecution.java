@@ -17,6 +17,7 @@ import io.roundpack.model.Workload;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.Stop;
 import io.roundpack.output.proto.RunFile;
+import io.roundpack.result.Finisher;
 import io.roundpack.runtime.RunThreads;
 import io.roundpack.runtime.StandbyWorker;
 import io.roundpack.runtime.TaskCode;
@@ -35,7 +36,7 @@ final class EmbeddedExecution implements Execution {
     private static final Logger LOGGER = LoggerFactory.getLogger(EmbeddedExecution.class);
 
     private final RunFile runFile;
-    private final SearchTime searchTime;
+    private final Finisher finisher;
     /** Whether the workers share the cores of this process. */
     private final boolean isLocal;
 
@@ -46,11 +47,11 @@ final class EmbeddedExecution implements Execution {
     private EmbeddedExecution(
             OutputDirectory directory,
             RunFile runFile,
-            SearchTime searchTime,
+            Finisher finisher,
             BatchBackend backend,
             Runnable backendCloser) {
         this.runFile = runFile;
-        this.searchTime = searchTime;
+        this.finisher = finisher;
         this.isLocal = !(backend instanceof SlurmBackend);
         this.backend = new RunOwnedBackend(backend, runFile.getDefinition().getRunId(), directory.getStore());
         this.backendCloser = backendCloser;
@@ -63,7 +64,7 @@ final class EmbeddedExecution implements Execution {
             Backend.Local local,
             OutputDirectory directory,
             RunFile runFile,
-            SearchTime searchTime,
+            Finisher finisher,
             Workload workload,
             @Nullable LocalWorkers sharedWorkers)
             throws IOException {
@@ -90,12 +91,12 @@ final class EmbeddedExecution implements Execution {
                         cluster, cluster::startWorkers, new WorkerTaskFunction(), InProcessFirstJob.DEFAULT_TIMEOUT)
                 : cluster;
         return new EmbeddedExecution(
-                directory, runFile, searchTime, backend, sharedWorkers == null ? workers::close : () -> {});
+                directory, runFile, finisher, backend, sharedWorkers == null ? workers::close : () -> {});
     }
 
-    static Execution startSlurmBackend(OutputDirectory directory, RunFile runFile, SearchTime searchTime, int vmCount) {
+    static Execution startSlurmBackend(OutputDirectory directory, RunFile runFile, Finisher finisher, int vmCount) {
         SlurmBackend backend = SlurmBackends.createBackend(directory, runFile, vmCount);
-        return new EmbeddedExecution(directory, runFile, searchTime, backend, backend::close);
+        return new EmbeddedExecution(directory, runFile, finisher, backend, backend::close);
     }
 
     @Override
@@ -110,9 +111,20 @@ final class EmbeddedExecution implements Execution {
                 RunOptions.fromSpec(runFile.getDefinition().getSpec()),
                 RunLimits.NONE.withMaxRound(runFile.getMaxRound()).withMaxWorkerSeconds(runFile.getMaxWorkerSeconds()),
                 report -> commitListener.run(),
-                Optional.of(() -> {
-                    double factor = slowdown.get();
-                    return new TimeForecast(searchTime.awaitSearchTime(), factor);
+                Optional.of(new TimeForecast.Source() {
+                    @Override
+                    public TimeForecast awaitForecast() throws InterruptedException {
+                        double factor = slowdown.get();
+                        if (isLocal) {
+                            finisher.awaitCores();
+                        }
+                        return finisher.forecastTime(factor);
+                    }
+
+                    @Override
+                    public void awaitResult() throws InterruptedException {
+                        finisher.awaitResult();
+                    }
                 }));
         return new Stop(outcome.stopReason(), outcome.lastTaskError());
     }

@@ -6,12 +6,14 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.grpc.Deadline;
 import io.roundpack.api.RunDeletedException;
+import io.roundpack.deadline.RunDeadlines;
 import io.roundpack.engine.StopReason;
 import io.roundpack.output.Stop;
 import io.roundpack.runtime.RunThreads;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,10 +30,12 @@ public final class ExecutionMonitor {
     private @Nullable Stop stop;
     private @Nullable Execution runningExecution;
     private @Nullable RunDeletedException refusal;
-    private boolean cancelRequested;
-    private boolean detachRequested;
     private boolean committed;
     private boolean returned;
+
+    // Written under the lock of this. The loops of a search read them without it.
+    private volatile boolean cancelRequested;
+    private volatile boolean detachRequested;
 
     public synchronized void requestCancel() {
         cancelRequested = true;
@@ -55,8 +59,15 @@ public final class ExecutionMonitor {
         }
     }
 
-    public synchronized boolean isStopRequested() {
+    public boolean isStopRequested() {
         return cancelRequested || detachRequested;
+    }
+
+    /** As {@link #runExecution(Execution, Supplier, Duration, boolean, Runnable)}, with a fixed {@code cutoff}. */
+    public Stop runExecution(
+            Execution execution, Deadline cutoff, Duration outputTime, boolean hasRound, Runnable commitListener)
+            throws RunDeletedException, InterruptedException {
+        return runExecution(execution, () -> cutoff, outputTime, hasRound, commitListener);
     }
 
     /**
@@ -66,19 +77,25 @@ public final class ExecutionMonitor {
      * @param hasRound whether the store already holds a round that can serve as the result
      */
     public synchronized Stop runExecution(
-            Execution execution, Deadline cutoff, Duration outputTime, boolean hasRound, Runnable commitListener)
+            Execution execution,
+            Supplier<Deadline> cutoff,
+            Duration outputTime,
+            boolean hasRound,
+            Runnable commitListener)
             throws RunDeletedException, InterruptedException {
         committed = hasRound;
         runningExecution = execution;
         RunThreads.EXECUTOR.execute(() -> runSearch(execution, commitListener));
 
-        waitUntil(this::isStopRequested, cutoff);
+        while (stop == null && !isStopRequested() && !cutoff.get().isExpired()) {
+            NANOSECONDS.timedWait(this, RunDeadlines.computePollNanos(cutoff.get()));
+        }
         while (stop == null && !isStopRequested() && execution.isCollectingRounds()) {
             waitUntil(this::isStopRequested, Deadline.after(COLLECTION_POLL_MILLIS, MILLISECONDS));
         }
         if (cancelRequested) {
             execution.cancelSearch();
-            waitUntil(() -> false, cutoff.minimum(Deadline.after(CANCEL_TIMEOUT_SECONDS, SECONDS)));
+            waitUntil(() -> false, cutoff.get().minimum(Deadline.after(CANCEL_TIMEOUT_SECONDS, SECONDS)));
         }
         execution.requestInitialRound();
         waitUntil(() -> committed, Deadline.after(LATE_RESULT_TIMEOUT_SECONDS + outputTime.toSeconds(), SECONDS));

@@ -9,6 +9,7 @@ import io.roundpack.execution.cluster.AttachWindow;
 import io.roundpack.execution.cluster.ClusterExecution;
 import io.roundpack.execution.cluster.ClusterSubmission;
 import io.roundpack.execution.cluster.ClusterWarnings;
+import io.roundpack.result.Finisher;
 import io.roundpack.service.client.ClusterClient;
 import io.roundpack.service.proto.RunDefinition;
 import io.roundpack.setup.RunSetup;
@@ -49,12 +50,11 @@ public final class RunLauncher {
 
     /** Makes no call to a cluster, which could delay the result. */
     public Execution startExecution(ProgressListener listener, RunDeadlines deadlines) throws IOException {
-        return startExecution(listener, deadlines, () -> RunDeadlines.getRemainingTime(deadlines.search()));
+        return startExecution(listener, () -> deadlines);
     }
 
-    /** As {@link #startExecution(ProgressListener, RunDeadlines)}. A driver in this process follows {@code searchTime} instead. */
-    public Execution startExecution(ProgressListener listener, RunDeadlines deadlines, SearchTime searchTime)
-            throws IOException {
+    /** As {@link #startExecution(ProgressListener, RunDeadlines)}. The search follows the deadlines of {@code finisher}, which may move. */
+    public Execution startExecution(ProgressListener listener, Finisher finisher) throws IOException {
         ClusterClient client = setup.client();
         if (client != null) {
             return new ClusterExecution(
@@ -62,20 +62,20 @@ public final class RunLauncher {
                     setup.directory().getStore(),
                     getDefinition().getRunId(),
                     requireNonNull(submission),
-                    deadlines,
+                    finisher,
                     AttachWindow.create(setup, client),
                     setup.selectExecutionMode(),
                     new ClusterWarnings(listener));
         }
         int vmCount = setup.workload().getVms().size();
         if (setup.backend() instanceof Backend.Slurm) {
-            return EmbeddedExecution.startSlurmBackend(setup.directory(), setup.runFile(), searchTime, vmCount);
+            return EmbeddedExecution.startSlurmBackend(setup.directory(), setup.runFile(), finisher, vmCount);
         }
         return EmbeddedExecution.startLocalWorkers(
                 (Backend.Local) setup.backend(),
                 setup.directory(),
                 setup.runFile(),
-                searchTime,
+                finisher,
                 setup.workload(),
                 sharedWorkers);
     }

@@ -77,12 +77,16 @@ public record RunResult(
 
     /** Returns this result with another stop. */
     public RunResult withStop(Stop newStop) {
+        return withStop(newStop, wallTime);
+    }
+
+    public RunResult withStop(Stop newStop, Duration newWallTime) {
         return new RunResult(
                 plan,
                 lastRound,
                 bound,
                 newStop,
-                wallTime,
+                newWallTime,
                 maxHosts,
                 maxGap,
                 searchMissing,

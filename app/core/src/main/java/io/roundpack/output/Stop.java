@@ -18,9 +18,8 @@ public record Stop(StopReason reason, String cause) {
             StopReason.DETACHED,
             "The deadline passed before all rounds were copied from the cluster. Fetch the run for its last result.");
 
-    public static final Stop LATE_OUTPUT = new Stop(
-            StopReason.DEADLINE,
-            "The deadline came before the last result was complete, so this one was prepared earlier. It has the same incumbent and bound.");
+    private static final String LATE_OUTPUT_CAUSE =
+            "The deadline came before the last result was complete, so this one was prepared earlier.";
 
     public static Stop fromStatus(RunStatus status) {
         if (!status.hasStop()) {
@@ -41,7 +40,33 @@ public record Stop(StopReason reason, String cause) {
 
     /** Returns whether a staged result has replaced a late one. */
     public boolean isLateOutput() {
-        return cause.equals(LATE_OUTPUT.cause);
+        return cause.startsWith(LATE_OUTPUT_CAUSE);
+    }
+
+    /**
+     * Returns the stop of a staged result that replaces a late one with this stop. An interruption of the search stays visible.
+     *
+     * @param stagedReason the reason that is true of the staged round at a deadline
+     */
+    public Stop markLateOutput(StopReason stagedReason, boolean hasBetterRound) {
+        boolean isInterruption = reason == StopReason.CANCELLED
+                || reason == StopReason.DETACHED
+                || reason == StopReason.CLUSTER_UNREACHABLE;
+        if (isInterruption && stagedReason != StopReason.OPTIMAL && !cause.isEmpty()) {
+            return this;
+        }
+        StopReason newReason = stagedReason;
+        if (isInterruption && stagedReason != StopReason.OPTIMAL) {
+            newReason = reason;
+        } else if (hasBetterRound && stagedReason == StopReason.DEADLINE_WITHOUT_SEARCH) {
+            newReason = StopReason.DEADLINE;
+        }
+        return new Stop(
+                newReason,
+                LATE_OUTPUT_CAUSE
+                        + (hasBetterRound
+                                ? " A later round has another plan or bound, which resume delivers."
+                                : " It has the same incumbent and bound."));
     }
 
     /** Returns the value of stop_reason in result.json. */

@@ -39,6 +39,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -49,6 +50,8 @@ public final class ResultBuilder {
 
     /** Covers the least budget of a fallback in compiled code. A result that has no time left is later by this much. */
     private static final long MIN_FALLBACK_TIMEOUT_NANOS = 100_000_000;
+    /** The fallback of a usual night ends within this, so a signal does not change its plan. */
+    private static final long STOP_GRACE_SECONDS = 2;
 
     private final OutputDirectory directory;
     private final Workload workload;
@@ -167,6 +170,11 @@ public final class ResultBuilder {
      * @throws IOException also if the verifier rejects the plan
      */
     public CheckedPlan preparePlan(Duration fallbackTime) throws IOException {
+        return preparePlan(fallbackTime, () -> false);
+    }
+
+    /** As {@link #preparePlan(Duration)}. {@code isStopRequested} also ends the search for few moves, once that has had two seconds. */
+    public CheckedPlan preparePlan(Duration fallbackTime, BooleanSupplier isStopRequested) throws IOException {
         RoundReport round = rounds.get(rounds.size() - 1);
         OptionalInt maxMoves = current.map(DeliveredResult::getMaxMoves).orElse(OptionalInt.empty());
         if (current.isPresent() && current.get().getRound() == round.round()) {
@@ -183,13 +191,15 @@ public final class ResultBuilder {
             long fallbackNanos = fallbackTime.toNanos();
             CompletableFuture<Void> timeout = new CompletableFuture<Void>()
                     .orTimeout(Math.max(MIN_FALLBACK_TIMEOUT_NANOS, fallbackNanos), TimeUnit.NANOSECONDS);
+            CompletableFuture<Void> graceTimeout =
+                    new CompletableFuture<Void>().orTimeout(STOP_GRACE_SECONDS, TimeUnit.SECONDS);
             plans = DeliveredPlan.computeContent(
                     workload,
                     problem,
                     run.readIncumbent(round.round()),
                     plans,
                     fallbackNanos / FALLBACK_NANOS_PER_WORK_UNIT,
-                    timeout::isDone);
+                    () -> timeout.isDone() || (graceTimeout.isDone() && isStopRequested.getAsBoolean()));
         }
         if (current.isPresent()) {
             plans = DeliveredPlan.retainBetterPlans(
@@ -438,7 +448,7 @@ public final class ResultBuilder {
         return switch (stop.reason()) {
             case DEADLINE, DEADLINE_WITHOUT_SEARCH ->
                 new Stop(
-                        round.totalCompleteTaskCount() == 0 && !round.isOptimal() && !stop.isLateOutput()
+                        round.totalCompleteTaskCount() == 0 && !round.isOptimal()
                                 ? StopReason.DEADLINE_WITHOUT_SEARCH
                                 : StopReason.DEADLINE,
                         stop.cause());

@@ -70,6 +70,9 @@ public final class ResultFiles {
     private final Map<ResultRecord, FormattedFiles> preparedFiles =
             new MapMaker().weakKeys().makeMap();
 
+    /** The last argument of {@link #prepareFiles}. */
+    private volatile @Nullable DeliveredResult preparedResult;
+
     private record FormattedFiles(
             Map<String, byte[]> tables,
             Optional<byte[]> schedule,
@@ -119,8 +122,7 @@ public final class ResultFiles {
         }
         Path path = directory.getPath();
         Plan plan = delivered.result().plan();
-        FormattedFiles prepared = preparedFiles.get(delivered.record());
-        FormattedFiles files = prepared == null ? formatFiles(delivered) : prepared;
+        FormattedFiles files = findOrFormatFiles(delivered);
         Map<String, byte[]> tables = files.tables();
         Map<String, Object> fields = files.fields();
         for (Map.Entry<String, byte[]> table : tables.entrySet()) {
@@ -161,15 +163,50 @@ public final class ResultFiles {
                 LOGGER.debug("The publication will omit the report, and log the cause", e);
             }
             preparedFiles.put(delivery.delivered().record(), files);
+            preparedResult = delivery.delivered();
         }
         return delivery;
+    }
+
+    /** Prepares {@code restated}, which differs from the prepared {@code staged} only in its stop and its wall time. */
+    Delivery restateFiles(Delivery staged, Delivery restated) throws IOException {
+        FormattedFiles files = preparedFiles.get(staged.delivered().record());
+        RunResult result = restated.delivered().result();
+        if (files != null) {
+            boolean hasSameReport =
+                    result.stop().reason() == staged.delivered().result().stop().reason();
+            preparedFiles.put(
+                    restated.delivered().record(),
+                    new FormattedFiles(
+                            files.tables(),
+                            files.schedule(),
+                            files.rootPrices(),
+                            describeResult(restated.delivered(), files.tables()),
+                            hasSameReport ? files.report() : startReport(result, readRootCertificate(result))));
+        }
+        return restated;
+    }
+
+    /** Returns the latest result that {@link #prepareFiles} has formatted. */
+    public Optional<DeliveredResult> findPreparedResult() {
+        return Optional.ofNullable(preparedResult);
+    }
+
+    /** Returns what {@link #stageResult} would, without writing a file. Thread-safe. */
+    public SiteFiles.ClusterFiles formatClusterFiles(DeliveredResult delivered) throws IOException {
+        FormattedFiles files = findOrFormatFiles(delivered);
+        return new SiteFiles.ClusterFiles(files.fields(), files.tables());
+    }
+
+    private FormattedFiles findOrFormatFiles(DeliveredResult delivered) throws IOException {
+        FormattedFiles prepared = preparedFiles.get(delivered.record());
+        return prepared == null ? formatFiles(delivered) : prepared;
     }
 
     private FormattedFiles formatFiles(DeliveredResult delivered) throws IOException {
         RunResult result = delivered.result();
         Plan plan = result.plan();
-        NodeCertificate rootCertificate = new CommittedRun(directory.getStore())
-                .readRootCertificate(result.lastRound().round());
+        NodeCertificate rootCertificate = readRootCertificate(result);
         Supplier<byte[]> report = startReport(result, rootCertificate);
         Supplier<byte[]> rootPrices = ParallelSteps.startStep(
                 plan.getWorkload(),
@@ -178,12 +215,22 @@ public final class ResultFiles {
                 plan.getWorkload(),
                 () -> result.moves().map(moves -> ScheduleCsv.formatSchedule(moves.getSchedule(plan))));
         Map<String, byte[]> tables = formatTables(plan);
-        Map<String, Object> fields = ResultJson.describeResult(
+        Map<String, Object> fields = describeResult(delivered, tables);
+        return new FormattedFiles(tables, schedule.get(), rootPrices.get(), fields, report);
+    }
+
+    private Map<String, Object> describeResult(DeliveredResult delivered, Map<String, byte[]> tables)
+            throws IOException {
+        return ResultJson.describeResult(
                 delivered,
                 directory.getRunFile().getDefinition(),
                 directory.getStore(),
                 requireNonNull(tables.get(PlanCsv.PLACEMENT_FILE_NAME)));
-        return new FormattedFiles(tables, schedule.get(), rootPrices.get(), fields, report);
+    }
+
+    private NodeCertificate readRootCertificate(RunResult result) throws IOException {
+        return new CommittedRun(directory.getStore())
+                .readRootCertificate(result.lastRound().round());
     }
 
     /** Returns whether {@code directory} has had a result, even if some of its files are lost. */

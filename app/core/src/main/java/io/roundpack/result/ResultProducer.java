@@ -1,5 +1,8 @@
 package io.roundpack.result;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Throwables;
 import com.google.common.collect.Comparators;
 import io.roundpack.batch.BatchBackend;
 import io.roundpack.check.BoundCheck;
@@ -10,6 +13,7 @@ import io.roundpack.check.ProofBudget;
 import io.roundpack.deadline.CpuPermit;
 import io.roundpack.deadline.RunDeadlines;
 import io.roundpack.engine.RoundReport;
+import io.roundpack.engine.RunStop;
 import io.roundpack.engine.StopReason;
 import io.roundpack.engine.plan.PlanningOptions;
 import io.roundpack.execution.cluster.ClusterExecution;
@@ -17,6 +21,7 @@ import io.roundpack.model.Outcome;
 import io.roundpack.model.Workload;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.RoundLog;
+import io.roundpack.output.RunResult;
 import io.roundpack.output.Stop;
 import io.roundpack.records.ledger.RunSpec;
 import io.roundpack.result.ResultBuilder.CheckedPlan;
@@ -28,10 +33,13 @@ import io.roundpack.verifier.ledger.AuditedRun;
 import io.roundpack.verifier.ledger.LedgerAudit;
 import io.roundpack.verifier.output.MoveBoundCheck;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -51,6 +59,11 @@ public final class ResultProducer {
     private final long originNanos;
 
     private final EarlyProofCheck earlyCheck = new EarlyProofCheck();
+
+    /** The latest plan that had no time for its fallback. Guarded by this. */
+    private @Nullable ShortestPlan shortestPlan;
+
+    private record ShortestPlan(RoundReport round, FutureTask<CheckedPlan> task) {}
 
     /** Call it before the command adds a round. */
     public ResultProducer(RunSetup setup, RunDeadlines deadlines) {
@@ -101,11 +114,24 @@ public final class ResultProducer {
                         ProofBudget.forDeadline(Duration.ZERO, 1, Duration.ZERO),
                         Optional.empty())) {
             return builder.buildResult(
-                    builder.preparePlan(Duration.ZERO),
-                    Stop.LATE_OUTPUT,
+                    prepareShortestPlan(builder, round),
+                    new Stop(StopReason.DEADLINE),
                     check.awaitBound(() -> true),
-                    measureWallTime(round).plus(RunDeadlines.getRemainingTime(deadlines.result())));
+                    measureWallTime(round));
         }
+    }
+
+    /** Returns the result of {@link #buildStagedResult} with {@code stop} and the wall time until now. */
+    Delivery restateResult(Delivery staged, Stop stop) {
+        RunResult result = staged.delivered().result();
+        Duration wallTime = measureWallTime(result.lastRound());
+        return Delivery.of(new DeliveredResult(
+                staged.delivered().record().toBuilder()
+                        .setStop(RunStop.newBuilder().setReason(stop.reason()))
+                        .setCause(stop.cause())
+                        .setWallNanos(wallTime.toNanos())
+                        .build(),
+                result.withStop(stop, wallTime)));
     }
 
     /** Ends the work of {@link #prepareResult}. */
@@ -197,7 +223,7 @@ public final class ResultProducer {
         CheckedPlan plan;
         CheckedBound bound;
         if (earlierVerdict.isPresent() && earlierVerdict.get().status() == CheckedBound.Status.FAILED) {
-            plan = preparePlan(builder);
+            plan = preparePlan(builder, round, isStopRequested);
             bound = earlierVerdict.get();
         } else {
             try (BoundCheck check = new BoundCheck(
@@ -211,7 +237,7 @@ public final class ResultProducer {
                 if (!check.usesJob()) {
                     backendReleaser.run();
                 }
-                plan = preparePlan(builder);
+                plan = preparePlan(builder, round, isStopRequested);
                 bound = check.awaitBound(isStopRequested);
             }
             backendReleaser.run();
@@ -228,10 +254,42 @@ public final class ResultProducer {
         return delivery;
     }
 
-    private CheckedPlan preparePlan(ResultBuilder builder) throws IOException {
+    private CheckedPlan preparePlan(ResultBuilder builder, RoundReport round, BooleanSupplier isStopRequested)
+            throws IOException {
         try (CpuPermit unused = acquirePermit()) {
-            return builder.preparePlan(
-                    (isCollectedLate ? deadlines.extendTo(RunDeadlines.LATE_SPARE_TIME) : deadlines).getFallbackTime());
+            Duration fallbackTime =
+                    (isCollectedLate ? deadlines.extendTo(RunDeadlines.LATE_SPARE_TIME) : deadlines).getFallbackTime();
+            return fallbackTime.isZero() || round.refinement().getCompletedRoundCount() > 0
+                    ? prepareShortestPlan(builder, round)
+                    : builder.preparePlan(fallbackTime, isStopRequested);
+        }
+    }
+
+    /** Orders and checks the plan of {@code round} once, however many results need it. */
+    private CheckedPlan prepareShortestPlan(ResultBuilder builder, RoundReport round) throws IOException {
+        FutureTask<CheckedPlan> task;
+        FutureTask<CheckedPlan> ownTask = new FutureTask<>(() -> builder.preparePlan(Duration.ZERO));
+        synchronized (this) {
+            if (shortestPlan == null || round.changesResult(shortestPlan.round())) {
+                shortestPlan = new ShortestPlan(round, ownTask);
+            }
+            task = shortestPlan.task();
+        }
+        task.run();
+        try {
+            return task.get();
+        } catch (ExecutionException e) {
+            if (!task.equals(ownTask)) {
+                // The other result may have lacked memory.
+                return builder.preparePlan(Duration.ZERO);
+            }
+            Throwable cause = requireNonNull(e.getCause());
+            Throwables.throwIfInstanceOf(cause, IOException.class);
+            Throwables.throwIfUnchecked(cause);
+            throw new IOException(cause);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("The result of round " + round.round() + " was abandoned.");
         }
     }
 

@@ -11,6 +11,7 @@ import io.roundpack.api.Backend;
 import io.roundpack.api.SolveOptions;
 import io.roundpack.deadline.CpuPermit;
 import io.roundpack.deadline.RunDeadlines;
+import io.roundpack.deadline.StagingSchedule;
 import io.roundpack.deadline.WriteTime;
 import io.roundpack.engine.StopReason;
 import io.roundpack.execution.SlurmBackends;
@@ -101,9 +102,8 @@ public record RunSetup(
             RunFile runFile = null;
             if (client != null) {
                 // Before the directory exists, so that wrong credentials or a refused run leave nothing behind.
-                Deadline search = RunDeadlines.create(
-                                deadlineMillis + measureClockStep(startNanos, startUnixMillis), workload, Duration.ZERO)
-                        .search();
+                Deadline search = StagingSchedule.selectLatestSearchEnd(RunDeadlines.create(
+                        deadlineMillis + measureClockStep(startNanos, startUnixMillis), workload, Duration.ZERO));
                 // The first connection runs about as much cold code as the start-up, which shows this machine's load.
                 Deadline probe = ClusterExecution.createProbeDeadline()
                         .offset(Math.min(System.nanoTime() - startNanos, MAX_START_UP_NANOS), NANOSECONDS);

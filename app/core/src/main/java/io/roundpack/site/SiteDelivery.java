@@ -8,6 +8,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import io.roundpack.api.FleetResult;
 import io.roundpack.deadline.CpuPermit;
+import io.roundpack.deadline.StagingGroup;
 import io.roundpack.engine.StopReason;
 import io.roundpack.formats.output.SiteIndex;
 import io.roundpack.migration.MoveSummary;
@@ -26,6 +27,7 @@ import io.roundpack.verifier.VerificationException;
 import io.roundpack.verifier.output.SiteAudit;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -42,6 +44,8 @@ public final class SiteDelivery {
     private final boolean hadTotals;
 
     private final Map<Path, ResultFiles> resultFiles = new ConcurrentHashMap<>();
+    /** Those of the clusters whose task has ended. */
+    private final Map<Integer, DeliveredResult> finishedResults = new ConcurrentHashMap<>();
 
     public SiteDelivery(SiteDirectory directory) {
         this.directory = directory;
@@ -54,14 +58,48 @@ public final class SiteDelivery {
         resultFiles.put(runDirectory.getPath(), new ResultFiles(runDirectory));
     }
 
-    /** Runs {@code task} for all clusters, and publishes their results and the totals unless a failure must not replace them. */
-    public FleetResult collectResults(ClusterTask<Delivery> task) throws IOException {
-        List<Delivery> deliveries = runTasks(task);
-        List<ResultBuilder> builders = runForEachCluster(
+    /** Returns the group in which the runs of {@link #collectResults} stage their results. */
+    public StagingGroup createStagingGroup() {
+        return new StagingGroup(
+                Runtime.getRuntime().availableProcessors(),
+                !directory.getIndex().limits().equals(SiteLimits.NONE),
+                this::deriveTotals);
+    }
+
+    /** Takes the steps between the clusters' results and the writes of the totals, if each cluster has a staged or a final result. */
+    private boolean deriveTotals() throws IOException {
+        List<DeliveredResult> staged = new ArrayList<>();
+        for (int cluster = 0; cluster < runPaths.size(); cluster++) {
+            Optional<ResultFiles> files = Optional.ofNullable(resultFiles.get(runPaths.get(cluster)));
+            Optional.ofNullable(finishedResults.get(cluster))
+                    .or(() -> files.flatMap(ResultFiles::findPreparedResult))
+                    .ifPresent(staged::add);
+        }
+        if (staged.size() < runPaths.size()) {
+            return false;
+        }
+        List<DeliveredResult> results = applyLimits(staged, createBuilders(staged));
+        directory.formatTotals(
+                createResult(results),
+                runForEachCluster(
+                        directory, cluster -> getResultFiles(cluster).formatClusterFiles(results.get(cluster))));
+        return true;
+    }
+
+    private List<ResultBuilder> createBuilders(List<DeliveredResult> results) throws IOException {
+        return runForEachCluster(
                 directory,
                 cluster -> new ResultBuilder(
                         getRunDirectory(cluster),
-                        deliveries.get(cluster).reported().plan().getWorkload()));
+                        results.get(cluster).result().plan().getWorkload()));
+    }
+
+    /** Runs {@code task} for all clusters, and publishes their results and the totals unless a failure must not replace them. */
+    public FleetResult collectResults(ClusterTask<Delivery> task) throws IOException {
+        List<Delivery> deliveries = runTasks(task);
+        List<DeliveredResult> delivered =
+                deliveries.stream().map(Delivery::delivered).toList();
+        List<ResultBuilder> builders = createBuilders(delivered);
         int failedCluster = Iterables.indexOf(deliveries, Delivery::hasFailed);
         if (failedCluster >= 0) {
             List<Optional<DeliveredResult>> published = runForEachCluster(
@@ -85,8 +123,7 @@ public final class SiteDelivery {
                         this::explainRollback);
             }
         }
-        List<DeliveredResult> results =
-                applyLimits(deliveries.stream().map(Delivery::delivered).toList(), builders);
+        List<DeliveredResult> results = applyLimits(delivered, builders);
         FleetResult site = createResult(results);
         directory.publishResults(
                 runPaths.stream()
@@ -101,6 +138,7 @@ public final class SiteDelivery {
         try {
             return runForEachCluster(directory, cluster -> {
                 Delivery delivery = task.runTask(cluster);
+                finishedResults.put(cluster, delivery.delivered());
                 if (delivery.refutesBound()) {
                     // No file may state a refuted bound while the other clusters still search, or after they fail.
                     directory.invalidateTotals();
@@ -205,7 +243,8 @@ public final class SiteDelivery {
         return getResultFiles(cluster).getDirectory();
     }
 
-    private ResultFiles getResultFiles(int cluster) {
+    /** The cluster must have its {@link #addDirectory}. */
+    public ResultFiles getResultFiles(int cluster) {
         return requireNonNull(resultFiles.get(runPaths.get(cluster)));
     }
 }

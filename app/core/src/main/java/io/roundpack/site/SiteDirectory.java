@@ -6,6 +6,7 @@ import com.google.common.io.MoreFiles;
 import io.roundpack.api.FleetResult;
 import io.roundpack.deadline.CpuPermit;
 import io.roundpack.engine.StopReason;
+import io.roundpack.formats.hosts.NextHostsCsv;
 import io.roundpack.formats.output.SiteFiles;
 import io.roundpack.formats.output.SiteIndex;
 import io.roundpack.model.BadInputException;
@@ -186,6 +187,15 @@ public final class SiteDirectory implements Closeable {
                 transaction.commitFiles();
             }
         });
+    }
+
+    /** Formats what {@link #publishResults} adds to the files of the clusters, and discards it. */
+    void formatTotals(FleetResult site, List<SiteFiles.ClusterFiles> clusters) throws IOException {
+        var unusedTables = SiteFiles.deriveFiles(clusters, index);
+        if (site.listPlans().get(0).getWorkload().hasCurrentHosts()) {
+            var unusedHosts = NextHostsCsv.formatHosts(site.listPlans());
+        }
+        var unusedReport = formatReport(site);
     }
 
     private void stageTotals(FileTransaction transaction, FleetResult site, List<SiteFiles.ClusterFiles> clusters)

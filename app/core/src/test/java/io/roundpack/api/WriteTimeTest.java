@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Splitter;
 import com.google.common.base.Ticker;
 import com.google.common.collect.Comparators;
+import io.roundpack.deadline.OutputDelay;
 import io.roundpack.deadline.WriteTime;
 import io.roundpack.engine.StopReason;
 import io.roundpack.model.InputOptions;
@@ -67,8 +68,8 @@ class WriteTimeTest {
     void aRunWhoseWritesNeedAllItsTimeDeliversRoundZeroAtOnce() throws Exception {
         SolveOptions options = new SolveOptions().setWorkerCount(1).setDeadline(Duration.ofHours(1));
         try (Run run = Run.create(readClusters().get(0), directory, options)) {
-            RunResult result =
-                    run.produceResult(round -> {}, Duration.ofHours(1)).reported();
+            OutputDelay writes = new OutputDelay(Duration.ofHours(1), Duration.ofHours(1), Duration.ZERO, true);
+            RunResult result = run.solve(round -> {}, writes);
 
             assertThat(result.lastRound().round()).isZero();
             assertThat(result.stop().reason()).isEqualTo(StopReason.DEADLINE_WITHOUT_SEARCH);

@@ -30,11 +30,11 @@ class ResultStagerTest {
                 .orElseThrow();
         CountDownLatch testEnd = new CountDownLatch(1);
 
-        try (ResultStager<String> stager = new ResultStager<>(schedule, () -> {
-            clockNanos.set(MINUTES.toNanos(55));
-            return "staged";
-        })) {
-            stager.startStaging();
+        try (StagingGroup group = StagingGroup.createForSingleRun();
+                ResultStager<String> stager = new ResultStager<>(schedule, group, () -> {
+                    clockNanos.set(MINUTES.toNanos(55));
+                    return "staged";
+                })) {
             String result = stager.selectResult(
                     () -> {
                         stager.markOutdated();

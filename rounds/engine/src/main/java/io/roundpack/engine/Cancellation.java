@@ -1,7 +1,9 @@
 package io.roundpack.engine;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
 
 /** Lets another thread cancel the driver's waits, without ever interrupting a write to the store. */
@@ -24,6 +26,16 @@ final class Cancellation {
         return cancelled;
     }
 
+    /** As {@link #runCancellable}, for a computation that reads the interrupt through its work budget. */
+    <T> Optional<T> computeCancellable(BlockingCall<T> computation) throws IOException {
+        try {
+            return runCancellable(computation);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("The driver was interrupted.");
+        }
+    }
+
     /** Returns the result of {@code call}, or nothing if {@link #cancel} preceded or interrupted it. */
     <T> Optional<T> runCancellable(BlockingCall<T> call) throws IOException, InterruptedException {
         synchronized (this) {
@@ -34,7 +46,7 @@ final class Cancellation {
         }
         try {
             return Optional.of(call.call());
-        } catch (InterruptedException | IOException e) {
+        } catch (InterruptedException | IOException | CancellationException e) {
             if (isCancelled()) {
                 return Optional.empty();
             }

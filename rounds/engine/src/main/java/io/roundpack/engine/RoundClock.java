@@ -39,6 +39,12 @@ final class RoundClock {
     private final Ticker ticker;
     private final long startNanos;
     private long timeLimitNanos;
+    /** The part of a forecast's overtime that {@link #timeLimitNanos} does not include. */
+    private long overtimeNanos;
+
+    private boolean allowsOvertime;
+    private boolean isInOvertime;
+
     private final RunLimits limits;
     private final long maxWorkerNanos;
     private final long configuredLaunchNanos;
@@ -77,10 +83,34 @@ final class RoundClock {
     }
 
     void applyForecast(TimeForecast forecast) {
-        timeLimitNanos = LongMath.saturatedAdd(
-                ticker.read() - startNanos, TimeUnit.NANOSECONDS.convert(forecast.remainingTime()));
+        long maxNanos = TimeUnit.NANOSECONDS.convert(limits.timeLimit());
+        timeLimitNanos = Math.min(
+                maxNanos,
+                Math.max(
+                        0,
+                        LongMath.saturatedAdd(
+                                ticker.read() - startNanos, TimeUnit.NANOSECONDS.convert(forecast.remainingTime()))));
+        overtimeNanos = Math.min(
+                TimeUnit.NANOSECONDS.convert(forecast.overtime().orElse(Duration.ZERO)),
+                LongMath.saturatedSubtract(maxNanos, timeLimitNanos));
+        allowsOvertime = forecast.overtime().isPresent();
+        isInOvertime = false;
         if (!hasMeasuredSpeed) {
             nanosPerUnit = INITIAL_NANOS_PER_UNIT * forecast.slowdown();
+        }
+    }
+
+    /** Returns whether only the overtime allows another round. It releases the reserve of the refinement. */
+    boolean needsOvertime() {
+        releaseReserve();
+        return allowsOvertime && getSearchNanos() == 0;
+    }
+
+    void enterOvertimeIfNeeded() {
+        if (needsOvertime()) {
+            isInOvertime = true;
+            timeLimitNanos += overtimeNanos;
+            overtimeNanos = 0;
         }
     }
 
@@ -114,7 +144,12 @@ final class RoundClock {
 
     /** Returns the time left for a job, after a reserve for its merge and commit. */
     private long getRemainingNanos() {
-        return timeLimitNanos - (ticker.read() - startNanos) - getCommitReserveNanos() - refinementNanos;
+        long nanos = timeLimitNanos - (ticker.read() - startNanos) - refinementNanos;
+        // In the overtime, a commit that comes too late loses nothing.
+        return nanos
+                - Math.min(
+                        getCommitReserveNanos(),
+                        isInOvertime ? Math.max(MIN_RESERVE_NANOS, nanos / 2) : Long.MAX_VALUE);
     }
 
     /** Returns the time left for tasks, or zero if it is too short for another round. */
@@ -151,10 +186,11 @@ final class RoundClock {
     }
 
     /** Returns a job's time limit. It doubles with each consecutive timeout, so any healthy cluster makes progress. */
-    Duration getJobTimeLimit(long budget, int slotCount, int workerCount) {
+    Duration getJobTimeLimit(long budget, int slotCount, int workerCount, boolean lacksResult) {
         double predictedNanos = launchNanos + Math.max((double) budget, predictNanos(budget, slotCount, workerCount));
         double limitNanos = Math.scalb(TIME_LIMIT_BASE_NANOS + TIME_LIMIT_FACTOR * predictedNanos, timeoutCount);
-        return Duration.ofNanos(Math.max(1, Math.min(getRemainingNanos(), (long) limitNanos)));
+        long remainingNanos = getRemainingNanos() + (lacksResult ? overtimeNanos : 0);
+        return Duration.ofNanos(Math.max(1, Math.min(remainingNanos, (long) limitNanos)));
     }
 
     /** Returns by how much a job could exceed {@code timeLimit} and still be committed before the deadline. */

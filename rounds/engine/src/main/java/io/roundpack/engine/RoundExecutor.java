@@ -33,6 +33,7 @@ final class RoundExecutor {
     private final CommitLog log;
     private final CommitWriter writer;
     private final JobChecker jobChecker;
+    private final Cancellation cancellation;
 
     /** The time to compute round 0, which round 1 adds to the run's total. */
     private long initialRoundNanos;
@@ -62,7 +63,8 @@ final class RoundExecutor {
             RoundClock clock,
             CommitLog log,
             CommitWriter writer,
-            JobChecker jobChecker) {
+            JobChecker jobChecker,
+            Cancellation cancellation) {
         this.environment = environment;
         this.slotCount = slotCount;
         this.spec = spec;
@@ -70,6 +72,7 @@ final class RoundExecutor {
         this.log = log;
         this.writer = writer;
         this.jobChecker = jobChecker;
+        this.cancellation = cancellation;
     }
 
     /** The manifest has no timings, so that a client can compute the same one while its cluster is unreachable. */
@@ -132,7 +135,7 @@ final class RoundExecutor {
         return new RunningRound(schedule, job, timings, shortened, merger);
     }
 
-    /** Merges {@code result} once {@code state} is durable, starts the commit, and returns the state after it. */
+    /** Merges {@code result} once {@code state} is durable, starts the commit, and returns the state after it. A cancellation discards the round. */
     RoundState finishRound(RoundState state, RunningRound running, JobResult result) throws IOException {
         RoundTimings previous = log.getLastManifest().getTimings();
         RoundTimings.Builder timings = running.timings();
@@ -149,7 +152,13 @@ final class RoundExecutor {
                 schedule.request().countSlots(),
                 workerCount,
                 result.status() != JobResult.Status.COMPLETE || running.shortened());
-        MergedRound round = running.merger().mergeResults(schedule, result, running.shortened() || lacksWorkers);
+        MergedRound round = cancellation
+                .computeCancellable(
+                        () -> running.merger().mergeResults(schedule, result, running.shortened() || lacksWorkers))
+                .orElse(null);
+        if (round == null) {
+            return state;
+        }
         round = round.withFeedback(slotLimit.updateFeedback(round.state().feedback(), workerCount, lacksWorkers));
         timings.setWorkUnits(round.getWorkUnits()).setMergeNanos(clock.measureElapsedNanos());
         timings.setTotalWallNanos(previous.getTotalWallNanos()
@@ -183,7 +192,8 @@ final class RoundExecutor {
         Duration timeLimit = clock.getJobTimeLimit(
                 schedule.request().getLength(),
                 schedule.request().countSlots(),
-                environment.workerCount().getAsInt());
+                environment.workerCount().getAsInt(),
+                lacksResult);
         return new Job(
                 environment.runId(),
                 log.getEpoch(),

@@ -111,7 +111,8 @@ public final class RoundLoop implements Closeable {
                 store.countCommits() == 0 ? specBlob : readStoredSpec(store, options),
                 function.getCodeVersion());
         this.jobChecker = new JobChecker(environment.runId(), log.getEpoch());
-        this.executor = new RoundExecutor(environment, options.slotCount(), spec, clock, log, writer, jobChecker);
+        this.executor =
+                new RoundExecutor(environment, options.slotCount(), spec, clock, log, writer, jobChecker, cancellation);
         this.restartsRefinement = !log.isEmpty() && hasCountedPartialRound(store, log.getLastManifest());
         this.isSearched = !log.isEmpty() && hasSearchRound(store, log.getLastManifest());
         this.state = log.isEmpty()
@@ -162,10 +163,14 @@ public final class RoundLoop implements Closeable {
                 && (restartsRefinement || !last.getRefinement().getFinished());
         reserveRefinementTime();
         Optional<StopReason> searchEnd = findSearchEnd();
+        if (!isSearched && searchEnd.isEmpty()) {
+            clock.enterOvertimeIfNeeded();
+        }
         Optional<StopReason> stopReason = searchEnd.or(this::findExhaustedLimit);
         boolean refines = isUnfinished && (last.getRefinement().getOwnRound() || stopReason.isPresent());
         if (refines) {
             clock.releaseReserve();
+            clock.enterOvertimeIfNeeded();
             stopReason = findExhaustedLimit();
         }
         if (stopReason.isPresent()) {
@@ -207,8 +212,13 @@ public final class RoundLoop implements Closeable {
         }
     }
 
-    void applyForecast(TimeForecast forecast) {
+    /** Call it before {@link #planStep}. */
+    public void applyForecast(TimeForecast forecast) {
         clock.applyForecast(forecast);
+    }
+
+    boolean needsOvertime() {
+        return clock.needsOvertime();
     }
 
     /** Returns when the last commit is durable and reported. */

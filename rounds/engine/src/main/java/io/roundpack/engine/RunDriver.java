@@ -80,7 +80,17 @@ public final class RunDriver {
     private DriverStep planStep(RoundLoop loop, Optional<TimeForecast.Source> forecasts)
             throws IOException, InterruptedException {
         if (forecasts.isPresent()) {
-            cancellation.runCancellable(forecasts.get()::awaitForecast).ifPresent(loop::applyForecast);
+            TimeForecast.Source source = forecasts.get();
+            cancellation.runCancellable(source::awaitForecast).ifPresent(loop::applyForecast);
+            if (loop.needsOvertime()) {
+                loop.awaitCommit();
+                cancellation
+                        .runCancellable(() -> {
+                            source.awaitResult();
+                            return source.awaitForecast();
+                        })
+                        .ifPresent(loop::applyForecast);
+            }
         }
         return loop.planStep();
     }

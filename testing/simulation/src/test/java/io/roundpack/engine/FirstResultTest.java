@@ -19,7 +19,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -28,7 +31,7 @@ class FirstResultTest {
     private static final long BUDGET = 4 * WorkBudget.UNITS_PER_SECOND;
 
     /** Uses its whole budget in each of two rounds. */
-    private record BusyRefinement() implements Refinement {
+    private record BusyRefinement(Runnable mergeStep) implements Refinement {
         @Override
         public Reserve estimateReserve(RoundLimits limits) {
             return new Reserve(2, BUDGET, limits.slotCount());
@@ -48,17 +51,22 @@ class FirstResultTest {
 
         @Override
         public Solution mergeResults(SearchState state, List<ByteString> results) {
+            mergeStep.run();
             return new Solution(1, results.get(0));
         }
     }
 
     private static TestRun createRun(int slotCount) {
+        return createRun(slotCount, new BusyRefinement(() -> {}));
+    }
+
+    private static TestRun createRun(int slotCount, Refinement refinement) {
         return new TestRun(
                 new SyntheticProblem(
                         new SyntheticTree.KnownSize(1, 1L << 50, 8, 100),
                         1_000_000,
                         SyntheticProblem.Strategy.MAIN_TREE),
-                new BusyRefinement(),
+                refinement,
                 slotCount,
                 PlanningOptions.DEFAULT.withBudgetRange(BUDGET, BUDGET));
     }
@@ -97,11 +105,58 @@ class FirstResultTest {
                         RunLimits.NONE,
                         report -> {},
                         Optional.of(() -> new TimeForecast(
-                                deadline.minusNanos(backend.getTicker().read()), measuredSlowdown)));
+                                deadline.minusNanos(backend.getTicker().read()), Optional.empty(), measuredSlowdown)));
 
         assertThat(outcome.stopReason()).isEqualTo(StopReason.DEADLINE);
         assertBothPhasesHaveResults(
                 run, deadline, Duration.ofNanos(backend.getTicker().read()));
+    }
+
+    /** Round 1 takes 15 s instead of the 1.5 s for which it is planned. The regular search ends after 6 s. */
+    @Test
+    void aRunWithoutAResultUsesItsOvertime() throws Exception {
+        TestRun run = createRun(2);
+        InProcessBackend backend = new InProcessBackend(run.function, 2, InProcessBackend.Faults.NONE);
+        backend.setSlowdown(20);
+        Duration overtime = Duration.ofSeconds(24);
+
+        backend.createDriver(run.store).startRun(run.options, RunLimits.NONE, report -> {}, Optional.of(() -> {
+            Duration remainingTime =
+                    Duration.ofSeconds(6).minusNanos(backend.getTicker().read());
+            return remainingTime.isNegative()
+                    ? new TimeForecast(Duration.ZERO, Optional.of(overtime.plus(remainingTime)), 1)
+                    : new TimeForecast(remainingTime, Optional.of(overtime), 1);
+        }));
+
+        assertBothPhasesHaveResults(
+                run,
+                Duration.ofSeconds(30),
+                Duration.ofNanos(backend.getTicker().read()));
+    }
+
+    /** The merge stands for the ordering of moves, which reads the interrupt through its work budget. */
+    @Test
+    @Timeout(120)
+    void aCancellationEndsAMergeAndDiscardsItsRound() throws Exception {
+        CountDownLatch mergeStart = new CountDownLatch(1);
+        TestRun run = createRun(2, new BusyRefinement(() -> {
+            mergeStart.countDown();
+            while (!new WorkBudget(1).isExhausted()) {
+                Thread.onSpinWait();
+            }
+        }));
+        RunDriver driver = new InProcessBackend(run.function, 2, InProcessBackend.Faults.NONE).createDriver(run.store);
+        FutureTask<RunOutcome> outcome =
+                new FutureTask<>(() -> driver.startRun(run.options, RunLimits.NONE.withMaxRound(0), report -> {}));
+        Thread thread = new Thread(outcome);
+        thread.setDaemon(true);
+        thread.start();
+        mergeStart.await();
+
+        driver.cancelRun();
+
+        assertThat(outcome.get().stopReason()).isEqualTo(StopReason.CANCELLED);
+        assertThat(run.readReports()).hasSize(1);
     }
 
     @Test

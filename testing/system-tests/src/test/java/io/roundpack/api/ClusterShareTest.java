@@ -1,16 +1,28 @@
 package io.roundpack.api;
 
+import static io.roundpack.system.harness.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.roundpack.deadline.RunDeadlines;
+import io.roundpack.engine.StopReason;
+import io.roundpack.engine.TimeForecast;
+import io.roundpack.execution.Execution;
+import io.roundpack.execution.RunLauncher;
+import io.roundpack.model.InputOptions;
 import io.roundpack.model.Outcome;
 import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.output.RunResult;
-import io.roundpack.system.harness.ExpectedFailure;
+import io.roundpack.output.Stop;
+import io.roundpack.result.Finisher;
+import io.roundpack.system.harness.TestInstance;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -51,14 +63,45 @@ class ClusterShareTest extends SingleMasterTestBase {
     }
 
     @Test
-    @ExpectedFailure("the search must get its share of the time")
     void anEstimateThatExceedsTheDeadlineLeavesTheSearchItsTime() throws Exception {
         try (Run run = createRun(new SolveOptions().setDeadline(Duration.ofMinutes(30)))) {
-            run.submitRun(Duration.ofHours(1));
+            run.submitRun(StagedResultTest.HIGH_ESTIMATE);
 
             assertThat(Duration.ofMillis(client.getRunStatus(run.getId()).getRemainingMillis()))
                     .as("the search must get its share of the time")
                     .isGreaterThan(Duration.ofMinutes(5));
+        }
+    }
+
+    /** The run has had no worker when its client measures an output that leaves no time, so its next round is its last. */
+    @Test
+    void aMeasuredOutputEndsTheSearchOfTheClusterBeforeItsSubmittedEnd() throws Exception {
+        try (Run run = Run.create(
+                WorkloadReader.readWorkload(
+                        TestInstance.createHardInstance().writeVbp(harness.resolvePath("hard.vbp")), InputOptions.NONE),
+                directory,
+                new SolveOptions().setBackend(proxy.getBackend()).setMaxRounds(3))) {
+            RunDeadlines deadlines = run.getSetup().createDeadlines();
+            CountDownLatch secondCall = new CountDownLatch(2);
+            proxy.setRequestHook("LimitSearch", secondCall::countDown);
+            Execution execution = new RunLauncher(run.getSetup()).startExecution(round -> {}, new Finisher() {
+                @Override
+                public RunDeadlines getDeadlines() {
+                    return deadlines;
+                }
+
+                @Override
+                public TimeForecast forecastTime(double slowdown) {
+                    return new TimeForecast(Duration.ZERO, Optional.empty(), slowdown);
+                }
+            });
+            FutureTask<Stop> stop = new FutureTask<>(() -> execution.runSearch(() -> {}));
+            new Thread(stop).start();
+            waitUntil("the limit to arrive", () -> secondCall.getCount() == 0 || stop.isDone());
+            cluster.startWorker(1);
+
+            assertThat(stop.get().reason()).isIn(StopReason.DEADLINE, StopReason.DEADLINE_WITHOUT_SEARCH);
+            assertThat(client.getRunStatus(run.getId()).getCommitCount()).isLessThanOrEqualTo(2);
         }
     }
 }

@@ -163,7 +163,7 @@ class ExpiredCutoffTest {
                 run.getDirectory().getStore(),
                 run.getId(),
                 new ClusterSubmission(run.getSetup(), client),
-                deadlines,
+                () -> deadlines,
                 new AttachWindow(client, windowEnd, windowEnd),
                 StartMode.RESUME,
                 new ClusterWarnings(round -> {}));

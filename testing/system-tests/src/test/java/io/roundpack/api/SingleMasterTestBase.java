@@ -22,8 +22,8 @@ abstract class SingleMasterTestBase {
     final ClusterClient client;
     final RunServiceProxy proxy;
     final Path directory;
+    final TestCluster cluster;
 
-    private final TestCluster cluster;
     private final MasterNode master;
 
     SingleMasterTestBase(Path parent) throws IOException {

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Deadline;
+import io.roundpack.deadline.OutputDelay;
 import io.roundpack.deadline.RunDeadlines;
+import io.roundpack.deadline.StagingGroup;
 import io.roundpack.deadline.StagingSchedule;
 import io.roundpack.engine.RunLimits;
 import io.roundpack.engine.RunOptions;
 import io.roundpack.engine.StopReason;
+import io.roundpack.engine.TimeForecast;
 import io.roundpack.engine.testing.InProcessBackend;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.Outcome;
@@ -22,31 +25,37 @@ import io.roundpack.result.ResultProducer;
 import io.roundpack.result.StagedFinisher;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.setup.RunSetup;
-import io.roundpack.system.harness.ExpectedFailure;
 import io.roundpack.system.harness.ProcessHarness;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Neither an estimate that is too high nor an output that is too slow decides a run. */
 class StagedResultTest {
+    static final OutputDelay HIGH_ESTIMATE = new OutputDelay(Duration.ofHours(1), Duration.ZERO, Duration.ZERO, true);
+
     @TempDir
     private Path parent;
 
     private final AtomicLong clockNanos = new AtomicLong();
+    private final CountDownLatch stagingStart = new CountDownLatch(1);
     private final Deadline.Ticker ticker = new Deadline.Ticker() {
         @Override
         public long nanoTime() {
-            return clockNanos.get();
+            long nanos = clockNanos.get();
+            if (Thread.currentThread().getName().startsWith("roundpack-staging")) {
+                stagingStart.countDown();
+            }
+            return nanos;
         }
     };
 
@@ -63,25 +72,33 @@ class StagedResultTest {
     @Test
     void anEstimateThatExceedsTheDeadlineLeavesTheSearchItsTime() throws Exception {
         try (Run run = createRun()) {
-            RunResult result = run.produceResult(
-                            round -> {}, Duration.ofHours(1), Optional.of(new ResultFiles(run.getDirectory())))
-                    .reported();
+            RunResult result = run.solve(round -> {}, HIGH_ESTIMATE);
 
             assertThat(result.getOutcome()).isEqualTo(Outcome.EXECUTABLE);
             assertThat(result.isOptimal()).isTrue();
         }
     }
 
-    /** The run of each cluster of an input takes this path. */
-    @Test
-    @ExpectedFailure("the search must get its share of the time")
-    void anEstimateThatExceedsTheDeadlineLeavesTheSearchOfASiteItsTime() throws Exception {
-        try (Run run = createRun()) {
-            assertThat(run.produceResult(round -> {}, Duration.ofHours(1))
-                            .reported()
-                            .getOutcome())
-                    .as("the search must get its share of the time")
-                    .isEqualTo(Outcome.EXECUTABLE);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anEstimateThatExceedsTheDeadlineLeavesTheSearchOfASiteItsTime(boolean limitsTotals) throws Exception {
+        Path input = Files.writeString(
+                parent.resolve("vms.csv"),
+                "name,cpu,current_host,cluster\n"
+                        + "a,5,h1,x\nb,4,h1,x\nc,4,h2,x\nd,3,h3,x\ne,2,h4,x\nf,2,h5,x\n"
+                        + "g,5,i1,y\nh,4,i1,y\ni,4,i2,y\nj,3,i3,y\nk,2,i4,y\nl,2,i5,y\n");
+        SolveOptions options = new SolveOptions().setWorkerCount(1);
+        try (FleetRun fleet = FleetRun.create(
+                WorkloadReader.readFleet(input, InputOptions.forHost(Map.of("cpu", "10"))),
+                parent.resolve("run"),
+                limitsTotals ? options.setMaxMoves(12) : options)) {
+            FleetResult result = fleet.solve(cluster -> round -> {}, HIGH_ESTIMATE);
+
+            assertThat(result.getOutcome()).isEqualTo(Outcome.EXECUTABLE);
+            assertThat(result.clusterResults()).allMatch(RunResult::isOptimal);
+        }
+        try (ProcessHarness harness = new ProcessHarness(parent)) {
+            harness.runCommand("verify", parent.resolve("run"));
         }
     }
 
@@ -114,31 +131,36 @@ class StagedResultTest {
     /** Of 60 minutes, the writes take 10. The last round's result ends only once the staged one has not been selected. */
     @ParameterizedTest
     @CsvSource({
-        "55, DEADLINE, false, true",
-        "55, DEADLINE, true, false",
-        "55, FAILED, false, false",
-        "55, TASKS_FAILED, false, false",
-        "61, DEADLINE, false, false",
-        "45, DEADLINE, false, false"
+        "55, DEADLINE, false, true, DEADLINE_WITHOUT_SEARCH",
+        "55, DEADLINE, true, true, DEADLINE",
+        "55, CANCELLED, false, true, CANCELLED",
+        "55, CLUSTER_UNREACHABLE, true, true, CLUSTER_UNREACHABLE",
+        "55, FAILED, false, false, FAILED",
+        "55, TASKS_FAILED, false, false, TASKS_FAILED",
+        "61, DEADLINE, true, false, OPTIMAL",
+        "45, DEADLINE, true, false, OPTIMAL",
+        "45, DEADLINE, false, false, DEADLINE_WITHOUT_SEARCH"
     })
-    void theStagedResultReplacesOnlyAnEqualOneThatWouldBeLate(
-            int elapsedMinutes, StopReason reason, boolean hasLaterRounds, boolean expectsStaged) throws Exception {
-        Deadline deadline = Deadline.after(60, MINUTES, ticker);
-        Deadline expired = deadline.offset(-60, MINUTES);
-        RunDeadlines estimated = new RunDeadlines(expired, expired, deadline, Duration.ofHours(1));
+    void theStagedResultReplacesOnlyOneThatWouldBeLate(
+            int elapsedMinutes,
+            StopReason reason,
+            boolean hasLaterRounds,
+            boolean expectsStaged,
+            StopReason expectedReason)
+            throws Exception {
         CountDownLatch testEnd = new CountDownLatch(expectsStaged ? 1 : 0);
-        try (Run run = createRun()) {
+        try (Run run = createRun();
+                StagingGroup group = StagingGroup.createForSingleRun()) {
             ResultFiles files = new ResultFiles(run.getDirectory());
-            ResultProducer producer = new ResultProducer(run.getSetup(), estimated);
+            StagingSchedule schedule = createSchedule(Duration.ofMinutes(10));
+            ResultProducer producer = new ResultProducer(run.getSetup(), schedule.estimated());
             commitRounds(run, Duration.ZERO);
-            try (StagedFinisher finisher = new StagedFinisher(
-                    StagingSchedule.create(estimated, Duration.ofMinutes(10), Duration.ZERO)
-                            .orElseThrow(),
-                    producer,
-                    files)) {
-                assertThat(finisher.awaitSearchTime()).isGreaterThanOrEqualTo(Duration.ofMinutes(20));
+            try (StagedFinisher finisher = new StagedFinisher(schedule, group, producer, files)) {
+                finisher.awaitCores();
+                assertThat(finisher.forecastTime(1).remainingTime()).isGreaterThanOrEqualTo(Duration.ofMinutes(20));
                 commitRounds(run, hasLaterRounds ? Duration.ofHours(1) : Duration.ZERO);
                 clockNanos.set(MINUTES.toNanos(elapsedMinutes));
+                Duration minWallTime = measureWallTime(run);
 
                 Delivery delivery = finisher.finishResult(new Stop(reason), () -> {
                     Uninterruptibles.awaitUninterruptibly(testEnd);
@@ -147,7 +169,9 @@ class StagedResultTest {
 
                 RunResult result = files.publishResult(delivery);
                 assertThat(result.stop().isLateOutput()).isEqualTo(expectsStaged);
-                assertThat(result.isOptimal()).isEqualTo(hasLaterRounds);
+                assertThat(result.stop().reason()).isEqualTo(expectedReason);
+                assertThat(result.isOptimal()).isEqualTo(hasLaterRounds && !expectsStaged);
+                assertThat(result.wallTime()).isBetween(minWallTime, measureWallTime(run));
             }
         } finally {
             testEnd.countDown();
@@ -156,8 +180,7 @@ class StagedResultTest {
             try (ProcessHarness harness = new ProcessHarness(parent)) {
                 assertThat(harness.runCommand("status", parent.resolve("run"), "--json")
                                 .readStdout())
-                        .contains("was prepared earlier")
-                        .doesNotContain("interrupted");
+                        .contains("was prepared earlier", hasLaterRounds ? "A later round" : "the same incumbent");
                 harness.runCommand("verify", parent.resolve("run"), "--full");
                 assertThat(harness.runCommand("resume", parent.resolve("run")).readStdout())
                         .contains("(optimal)");
@@ -165,56 +188,85 @@ class StagedResultTest {
         }
     }
 
-    /** Ordering the moves of a new incumbent obeys no timeout. The builder's step stands for it. */
+    /** The builder's step stands for the ordering of a new incumbent's moves. It lasts until it is interrupted. */
     @Test
-    @ExpectedFailure("the result of a better round must be on time")
     void aBetterRoundWhoseOutputIsSlowerThanTheStagedOneIsOnTime() throws Exception {
-        Deadline deadline = Deadline.after(60, MINUTES, ticker);
-        Deadline expired = deadline.offset(-60, MINUTES);
-        RunDeadlines estimated = new RunDeadlines(expired, expired, deadline, Duration.ofHours(1));
-        try (Run run = createRun()) {
-            ResultProducer producer = new ResultProducer(run.getSetup(), estimated);
+        CountDownLatch interruption = new CountDownLatch(1);
+        try (Run run = createRun();
+                StagingGroup group = StagingGroup.createForSingleRun()) {
+            ResultFiles files = new ResultFiles(run.getDirectory());
+            StagingSchedule schedule = createSchedule(Duration.ofMinutes(10));
+            ResultProducer producer = new ResultProducer(run.getSetup(), schedule.estimated());
             commitRounds(run, Duration.ZERO);
-            try (StagedFinisher finisher = new StagedFinisher(
-                    StagingSchedule.create(estimated, Duration.ofMinutes(10), Duration.ZERO)
-                            .orElseThrow(),
-                    producer,
-                    new ResultFiles(run.getDirectory()))) {
-                clockNanos.set(finisher.awaitSearchTime().toNanos());
+            try (StagedFinisher finisher = new StagedFinisher(schedule, group, producer, files)) {
+                finisher.awaitCores();
+                clockNanos.set(finisher.forecastTime(1).remainingTime().toNanos());
                 commitRounds(run, Duration.ofHours(1));
-                Stop stop = new Stop(StopReason.DEADLINE);
 
-                Delivery delivery = finisher.finishResult(stop, () -> {
-                    clockNanos.addAndGet(MINUTES.toNanos(30));
-                    return producer.buildResult(run.getDirectory().getRunFile().getDefinition(), stop);
-                });
+                RunResult result = files.publishResult(finisher.finishResult(new Stop(StopReason.DEADLINE), () -> {
+                    clockNanos.set(MINUTES.toNanos(50));
+                    try {
+                        MINUTES.sleep(1);
+                        clockNanos.set(MINUTES.toNanos(80));
+                    } catch (InterruptedException e) {
+                        interruption.countDown();
+                    }
+                    return producer.buildResult(
+                            run.getDirectory().getRunFile().getDefinition(), new Stop(StopReason.DEADLINE));
+                }));
 
-                assertThat(delivery.reported().isOptimal()).isTrue();
-                assertThat(deadline.isExpired())
-                        .as("the result of a better round must be on time")
-                        .isFalse();
+                assertThat(schedule.estimated().result().isExpired()).isFalse();
+                assertThat(result.stop().cause()).contains("resume delivers");
+                interruption.await();
+            }
+        }
+        try (Run run = Run.open(parent.resolve("run"), new SolveOptions().setDeadline(Duration.ofMillis(1)))) {
+            assertThat(run.solve(round -> {}).isOptimal()).isTrue();
+        }
+    }
+
+    /** The output of round 0 takes 12 of 60 minutes, so the regular reserve is that of a searched plan. */
+    @Test
+    void aLargeRunWhoseFirstRoundIsLostUsesThreeQuartersOfItsTime() throws Exception {
+        try (Run run = createRun();
+                StagingGroup group = StagingGroup.createForSingleRun()) {
+            StagingSchedule schedule = createSchedule(Duration.ZERO);
+            ResultProducer producer = new ResultProducer(run.getSetup(), schedule.estimated());
+            try (StagedFinisher finisher =
+                    new StagedFinisher(schedule, group, producer, new ResultFiles(run.getDirectory()))) {
+                commitRounds(run, Duration.ZERO);
+                // The staging reads the log after it has started its stopwatch.
+                synchronized (run.getDirectory().getRoundLog()) {
+                    finisher.recordRounds();
+                    stagingStart.await();
+                    clockNanos.set(MINUTES.toNanos(12));
+                }
+                finisher.awaitResult();
+
+                TimeForecast forecast = finisher.forecastTime(1);
+                assertThat(forecast.remainingTime()).isLessThan(Duration.ofMinutes(30 - 12));
+                assertThat(forecast.remainingTime().plus(forecast.overtime().orElseThrow()))
+                        .isGreaterThan(Duration.ofMinutes(45 - 12));
+
+                commitRounds(run, Duration.ofHours(1));
+                finisher.recordRounds();
+                finisher.awaitResult();
+                assertThat(finisher.forecastTime(1).overtime()).isEmpty();
             }
         }
     }
 
-    /** The reserve is that of a searched plan, and the output of round 0 needs only half of it. */
-    @Test
-    @ExpectedFailure("less than a quarter of the time must remain")
-    void aLargeRunWhoseFirstRoundIsLostUsesThreeQuartersOfItsTime() {
-        Deadline deadline = Deadline.after(30, MINUTES, ticker);
-        Deadline expired = deadline.offset(-30, MINUTES);
-        StagingSchedule schedule = StagingSchedule.create(
-                        new RunDeadlines(expired, expired, deadline, Duration.ofHours(1)), Duration.ZERO, Duration.ZERO)
+    /** Returns the schedule of 60 minutes, for an estimate that exceeds them. */
+    private StagingSchedule createSchedule(Duration writeTime) {
+        Deadline deadline = Deadline.after(60, MINUTES, ticker);
+        Deadline expired = deadline.offset(-60, MINUTES);
+        return StagingSchedule.create(
+                        new RunDeadlines(expired, expired, deadline, Duration.ofHours(1)), writeTime, Duration.ZERO)
                 .orElseThrow();
-        Duration outputTime = Duration.ofMinutes(6);
+    }
 
-        Duration searchTime =
-                RunDeadlines.getRemainingTime(schedule.createDeadlines(schedule.extrapolateFirstStaging(outputTime))
-                        .search());
-
-        assertThat(searchTime.plus(outputTime))
-                .as("less than a quarter of the time must remain")
-                .isGreaterThan(Duration.ofMinutes(30).multipliedBy(3).dividedBy(4));
+    private static Duration measureWallTime(Run run) {
+        return Duration.ofNanos(System.nanoTime() - run.getSetup().startNanos());
     }
 
     private static void commitRounds(Run run, Duration timeLimit) throws Exception {

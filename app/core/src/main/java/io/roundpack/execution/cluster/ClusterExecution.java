@@ -12,6 +12,7 @@ import io.roundpack.execution.Execution;
 import io.roundpack.execution.ExecutionMonitor;
 import io.roundpack.output.Stop;
 import io.roundpack.records.ledger.RunSpec;
+import io.roundpack.result.Finisher;
 import io.roundpack.runtime.RunThreads;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.runtime.WarmUp;
@@ -51,7 +52,10 @@ public final class ClusterExecution implements Execution {
     private final RunStore store;
     private final String runId;
     private final ClusterSubmission submission;
+    private final Finisher finisher;
+    /** Those before any output was measured. The cluster stores their end of the search. */
     private final RunDeadlines deadlines;
+
     private final AttachWindow attachWindow;
     private final StartMode mode;
     private final ClusterWarnings warnings;
@@ -83,7 +87,7 @@ public final class ClusterExecution implements Execution {
             RunStore store,
             String runId,
             ClusterSubmission submission,
-            RunDeadlines deadlines,
+            Finisher finisher,
             AttachWindow attachWindow,
             StartMode mode,
             ClusterWarnings warnings) {
@@ -91,7 +95,8 @@ public final class ClusterExecution implements Execution {
         this.store = store;
         this.runId = runId;
         this.submission = submission;
-        this.deadlines = deadlines;
+        this.finisher = finisher;
+        this.deadlines = finisher.getDeadlines();
         this.attachWindow = attachWindow;
         this.mode = mode;
         this.warnings = warnings;
@@ -116,7 +121,7 @@ public final class ClusterExecution implements Execution {
         WarmUp.startOutput();
         RunFollower follower = new RunFollower(client, runId, store, commitListener);
         isCopyingBacklog = follower::isCopyingBacklog;
-        Deadline fallbackTime = selectFallbackTime(selectCutoff(mode, deadlines));
+        Deadline fallbackTime = selectFallbackTime(selectCutoff(mode, finisher.getEstimatedDeadlines()));
         var unused = roundRequested
                 .completeOnTimeout(true, fallbackTime.timeRemaining(MILLISECONDS), MILLISECONDS)
                 .thenRunAsync(() -> commitInitialRound(follower), RunThreads.EXECUTOR);
@@ -129,6 +134,7 @@ public final class ClusterExecution implements Execution {
 
     private Stop followRun(RunFollower follower) throws IOException {
         List<Long> resumeIds = null;
+        SearchLimiter limiter = new SearchLimiter(client, finisher, deadlines.search());
         while (true) {
             try {
                 submitOnce();
@@ -146,6 +152,9 @@ public final class ClusterExecution implements Execution {
                     extended = !hasOwnDeadline
                             && status.getRemainingMillis()
                                     > Math.max(0, deadlines.result().timeRemaining(MILLISECONDS));
+                }
+                if (!extended) {
+                    limiter.updateLimit(status);
                 }
                 responseDeadline = Deadline.after(RESPONSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
                 warnings.reportStatus(status);
@@ -216,7 +225,7 @@ public final class ClusterExecution implements Execution {
     /** The search of a detached run ends by the reserve of the command that submitted it, which may be after this one's cutoff. */
     @Override
     public boolean isCollectingRounds() {
-        Deadline latest = deadlines.getLatestCutoff();
+        Deadline latest = finisher.getDeadlines().getLatestCutoff();
         boolean endsInTime =
                 !reportDeadline.isExpired() && reportDeadline.isBefore(latest) && client.isLeaderReachable();
         return isAttaching() || (!extended && !latest.isExpired() && (endsInTime || isCopyingBacklog.getAsBoolean()));

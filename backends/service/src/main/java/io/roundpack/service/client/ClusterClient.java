@@ -14,6 +14,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import io.grpc.Context;
 import io.grpc.Deadline;
+import io.roundpack.engine.TimeForecast;
 import io.roundpack.rpc.Credentials;
 import io.roundpack.service.proto.CancelRunRequest;
 import io.roundpack.service.proto.DeleteRunRequest;
@@ -21,6 +22,7 @@ import io.roundpack.service.proto.JobRequest;
 import io.roundpack.service.proto.JobResponse;
 import io.roundpack.service.proto.LeaderStatus;
 import io.roundpack.service.proto.LeaderTime;
+import io.roundpack.service.proto.LimitSearchRequest;
 import io.roundpack.service.proto.ListRunsRequest;
 import io.roundpack.service.proto.MasterStatus;
 import io.roundpack.service.proto.ReadBlobsRequest;
@@ -43,6 +45,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -195,6 +198,19 @@ public final class ClusterClient implements AutoCloseable {
                             .setLatestDeadline(latestDeadline)
                             .build()));
         }
+    }
+
+    /** Ends the search by {@code forecast} if that precedes the run's deadline, and no resume has followed {@code observed}. */
+    public Future<?> startLimitSearch(RunStatus observed, TimeForecast forecast) {
+        Deadline end = Deadline.after(forecast.remainingTime().toMillis(), MILLISECONDS);
+        LimitSearchRequest.Builder request = LimitSearchRequest.newBuilder()
+                .setRunId(observed.getRunId())
+                .addAllResumeIds(observed.getResumeIdsList());
+        forecast.overtime().ifPresent(overtime -> request.setOvertimeMillis(overtime.toMillis()));
+        return connection.startCall(
+                createDeadline(),
+                stub -> stub.limitSearch(request.setRemainingMillis(end.timeRemaining(MILLISECONDS))
+                        .build()));
     }
 
     /** Cancels the run in its present state. */

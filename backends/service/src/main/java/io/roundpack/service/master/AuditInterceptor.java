@@ -11,6 +11,7 @@ import io.roundpack.rpc.AuditLog;
 import io.roundpack.rpc.Caller;
 import io.roundpack.service.proto.CancelRunRequest;
 import io.roundpack.service.proto.DeleteRunRequest;
+import io.roundpack.service.proto.LimitSearchRequest;
 import io.roundpack.service.proto.ReadBlobsRequest;
 import io.roundpack.service.proto.ResumeRunRequest;
 import io.roundpack.service.proto.RunRequest;
@@ -66,6 +67,8 @@ final class AuditInterceptor implements ServerInterceptor {
             return submission.getDefinition().getRunId();
         } else if (request instanceof ResumeRunRequest resumption) {
             return resumption.getRunId();
+        } else if (request instanceof LimitSearchRequest limit) {
+            return limit.getRunId();
         } else if (request instanceof CancelRunRequest cancellation) {
             return cancellation.getRunId();
         } else if (request instanceof DeleteRunRequest deletion) {

@@ -16,8 +16,10 @@ import io.roundpack.engine.RoundReport;
 import io.roundpack.engine.RunLimits;
 import io.roundpack.engine.RunOptions;
 import io.roundpack.engine.StopReason;
+import io.roundpack.engine.TimeForecast;
 import io.roundpack.records.ledger.RunSpec;
 import io.roundpack.rpc.Backoff;
+import io.roundpack.service.proto.LimitSearchRequest;
 import io.roundpack.service.proto.RunMetadata;
 import io.roundpack.store.RunStore;
 import io.roundpack.store.WriteRejectedException;
@@ -88,6 +90,7 @@ final class HostedDriver implements HeapAccounts.Driver {
     /** That of the job that the run planned last, until it has ended. */
     private volatile @Nullable JobRank jobRank;
 
+    private volatile @Nullable SearchLimit searchLimit;
     private volatile boolean expired;
     private volatile boolean inTrial;
     private volatile boolean stopped;
@@ -102,6 +105,18 @@ final class HostedDriver implements HeapAccounts.Driver {
 
     private interface Step {
         void run() throws IOException, InterruptedException, ExecutionException;
+    }
+
+    private record SearchLimit(long receiptNanos, LimitSearchRequest request) {
+        TimeForecast forecastTime(long nowNanos) {
+            Duration remainingTime =
+                    Duration.ofMillis(request.getRemainingMillis()).minusNanos(nowNanos - receiptNanos);
+            return new TimeForecast(
+                    remainingTime,
+                    Optional.of(Duration.ofMillis(Math.max(0, request.getOvertimeMillis())))
+                            .filter(overtime -> request.hasOvertimeMillis()),
+                    /* slowdown= */ 1);
+        }
     }
 
     /** @param suspected whether the run gets a trial process even if it is small */
@@ -176,6 +191,13 @@ final class HostedDriver implements HeapAccounts.Driver {
     /** Loads the run. The pool must have reserved {@link #getByteCount}. */
     void startDriver() {
         startStep(this::loadRun);
+    }
+
+    /** Applies {@code request} from the next round on. */
+    void limitSearch(LimitSearchRequest request) {
+        if (request.getResumeIdsList().equals(metadata.getResumeIdsList())) {
+            searchLimit = new SearchLimit(context.ticker().read(), request);
+        }
     }
 
     /** Makes the driver only commit round 0, if it is missing, and close the run. */
@@ -355,6 +377,9 @@ final class HostedDriver implements HeapAccounts.Driver {
         CompletableFuture<JobResult> result;
         // Closing writes the last commit, after the job has started and even if planning fails.
         try (loop) {
+            Optional.ofNullable(searchLimit)
+                    .ifPresent(limit -> loop.applyForecast(
+                            limit.forecastTime(context.ticker().read())));
             step = loop.planStep();
             result = step instanceof DriverStep.RunJob next ? submitOrYield(next.job()) : null;
             pendingResult = result;

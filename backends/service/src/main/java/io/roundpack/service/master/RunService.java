@@ -22,6 +22,7 @@ import io.roundpack.service.proto.DeleteRunResponse;
 import io.roundpack.service.proto.JobRequest;
 import io.roundpack.service.proto.JobResponse;
 import io.roundpack.service.proto.LeaderStatus;
+import io.roundpack.service.proto.LimitSearchRequest;
 import io.roundpack.service.proto.ListRunsRequest;
 import io.roundpack.service.proto.MasterStatus;
 import io.roundpack.service.proto.ReadBlobsRequest;
@@ -161,6 +162,12 @@ final class RunService extends RunServiceGrpc.RunServiceImplBase implements Rpc.
                 request,
                 response,
                 () -> writeAsLeader(() -> supervisor.resumeRun(request, caller, deadline)));
+    }
+
+    @Override
+    public void limitSearch(LimitSearchRequest request, StreamObserver<Empty> response) {
+        Caller caller = Caller.getCurrent();
+        serveCall(writeBudget, request, response, () -> writeAsLeader(() -> supervisor.limitSearch(request, caller)));
     }
 
     @Override

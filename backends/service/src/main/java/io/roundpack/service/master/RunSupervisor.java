@@ -14,6 +14,7 @@ import io.roundpack.service.client.RunDefinitions;
 import io.roundpack.service.client.RunLabels;
 import io.roundpack.service.proto.CancelRunRequest;
 import io.roundpack.service.proto.DeleteRunRequest;
+import io.roundpack.service.proto.LimitSearchRequest;
 import io.roundpack.service.proto.ResumeRunRequest;
 import io.roundpack.service.proto.RunDefinition;
 import io.roundpack.service.proto.RunMetadata;
@@ -192,6 +193,12 @@ final class RunSupervisor implements LeadershipListener, Closeable {
             getDrivers().addRun(reopened, /* suspected= */ false);
             watches.signalStatusChange(run.runId());
         }
+    }
+
+    void limitSearch(LimitSearchRequest request, Caller caller) throws IOException {
+        getDrivers()
+                .findDriver(access.getRun(request.getRunId(), caller).runId())
+                .ifPresent(driver -> driver.limitSearch(request));
     }
 
     void requestInitialRound(String runId, Caller caller) throws IOException {

@@ -76,8 +76,15 @@ class AccessTest {
             .<MethodDescriptor<?, ?>>flatMap(service -> service.getMethods().stream())
             .toList();
     private static final Duration SESSION_DURATION = Duration.ofSeconds(1);
-    private static final Set<String> TEAM_CALLS =
-            Set.of("ResumeRun", "CancelRun", "DeleteRun", "GetRunStatus", "GetRunDefinition", "WatchRun", "ReadBlobs");
+    private static final Set<String> TEAM_CALLS = Set.of(
+            "ResumeRun",
+            "LimitSearch",
+            "CancelRun",
+            "DeleteRun",
+            "GetRunStatus",
+            "GetRunDefinition",
+            "WatchRun",
+            "ReadBlobs");
     private static final Set<String> CLIENT_CALLS =
             Set.of("GetMasterStatus", "GetLeaderStatus", "SubmitRun", "ListRuns", "ListWorkers", "RunJob");
 
