@@ -14,9 +14,11 @@ import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.node.RootTypes;
 import io.roundpack.packing.node.VolumeBound;
 import io.roundpack.packing.region.CurrentPlacement;
+import io.roundpack.packing.region.HostPrices;
 import io.roundpack.packing.region.ShardTasks;
 import io.roundpack.records.packing.BoundCertificate;
 import io.roundpack.records.packing.ProblemRecord;
+import io.roundpack.search.Solution;
 import io.roundpack.search.WorkBudget;
 import java.util.List;
 
@@ -24,24 +26,31 @@ import java.util.List;
 final class InitialStates {
     private InitialStates() {}
 
-    static List<Pattern> createPlacement(ProblemRecord record, RootTypes rootTypes) {
+    static Solution createSolution(ProblemRecord record, RootTypes rootTypes) {
         PackingNode root = rootTypes.getNode();
-        List<Pattern> fresh = FirstFitDecreasing.packItems(root);
-        if (ShardTasks.mayPinItems(root, record)) {
-            List<Pattern> spread = FirstFitDecreasing.repairPatterns(root, RestrictionSpreader.spreadItems(root));
-            fresh = spread.stream().anyMatch(host -> host.getHostType() == HostSupply.UNLIMITED_TYPE) ? fresh : spread;
-        }
         if (record.getCurrentHostsCount() == 0) {
-            return fresh;
+            return PackingProblem.toSolution(rootTypes, packItems(record, root));
+        }
+        if (HostPrices.isNearRegion(rootTypes, record)) {
+            // First fit would move nearly every item, and a run that ends early would need many seconds to order those
+            // moves. The shards start from this placement, so equal items must not exchange their hosts.
+            RootTypes types = RootTypes.separateOrigins(rootTypes.getInstance(), record.getCurrentHostsList());
+            return PackingProblem.toSolution(types, CurrentPlacement.repairPatterns(record, types));
         }
         Incumbent best =
                 new Incumbent(root.getHosts().getSupply(), CurrentPlacement.repairPatterns(record, rootTypes), 0);
-        // First fit would move nearly every item, and a run that ends early would need many seconds to order those
-        // moves.
-        if (!ShardTasks.staysNear(rootTypes, record, root.getHosts().computeObjective(fresh))) {
-            best.offer(fresh);
+        best.offer(packItems(record, root));
+        return PackingProblem.toSolution(rootTypes, best.getHosts());
+    }
+
+    private static List<Pattern> packItems(ProblemRecord record, PackingNode root) {
+        if (ShardTasks.mayPinItems(root, record)) {
+            List<Pattern> spread = FirstFitDecreasing.repairPatterns(root, RestrictionSpreader.spreadItems(root));
+            if (spread.stream().noneMatch(host -> host.getHostType() == HostSupply.UNLIMITED_TYPE)) {
+                return spread;
+            }
         }
-        return best.getHosts();
+        return FirstFitDecreasing.packItems(root);
     }
 
     /** @param objective that of a placement, which no bound exceeds */

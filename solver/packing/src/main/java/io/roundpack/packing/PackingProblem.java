@@ -65,7 +65,7 @@ public final class PackingProblem implements SearchProblem {
 
     @Override
     public InitialState createInitialState() {
-        Solution solution = toSolution(rootTypes, InitialStates.createPlacement(record, rootTypes));
+        Solution solution = InitialStates.createSolution(record, rootTypes);
         BoundCertificate certificate =
                 InitialStates.createCertificate(instance, rootTypes.getNode(), solution.objective());
         return new InitialState(

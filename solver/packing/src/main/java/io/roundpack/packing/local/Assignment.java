@@ -75,6 +75,18 @@ final class Assignment {
         return excesses[host];
     }
 
+    int getHostType(int host) {
+        return hostTypes[host];
+    }
+
+    /** Returns a copy of {@code type} without a host, which must exist. */
+    int findUnassignedItem(int type) {
+        return Arrays.stream(unassignedItems.toArray())
+                .filter(item -> items.types[item] == type)
+                .findFirst()
+                .orElseThrow();
+    }
+
     int getConflictCount(int host) {
         return conflictCounts[host];
     }

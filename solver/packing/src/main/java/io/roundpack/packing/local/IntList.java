@@ -44,6 +44,12 @@ public final class IntList {
         values[index] = values[--size];
     }
 
+    public void swap(int firstIndex, int secondIndex) {
+        int value = values[firstIndex];
+        values[firstIndex] = values[secondIndex];
+        values[secondIndex] = value;
+    }
+
     public void clear() {
         size = 0;
     }

@@ -133,8 +133,12 @@ public final class LocalSearch {
     /** Runs the overload search on ever fewer hosts of {@code start}, and returns the last feasible placement. */
     public static List<Pattern> removeHosts(
             PackingNode node, List<Pattern> start, int minHostCount, SeededRandom random, WorkBudget budget) {
-        ScaledItems items = new ScaledItems(node);
-        if (node.hasHostTypes()) {
+        return removeHosts(new ScaledItems(node), start, minHostCount, random, budget);
+    }
+
+    static List<Pattern> removeHosts(
+            ScaledItems items, List<Pattern> start, int minHostCount, SeededRandom random, WorkBudget budget) {
+        if (items.node.hasHostTypes()) {
             return reselectHosts(items, start, minHostCount, random, budget);
         }
         Assignment assignment = new Assignment(items, start);

@@ -37,6 +37,9 @@ final class OverloadSearch {
     private final int slotsPerHost;
     private final SubsetList entries;
     private final int[] entryCounts;
+    /** By entry: the cost of its items that would leave their current host. */
+    private final float[] moveCosts;
+
     private final ExchangeBlock[] blocks;
     private final float[] scores = new float[ENTRIES_PER_BLOCK];
     private final IntList outgoing = new IntList();
@@ -64,6 +67,7 @@ final class OverloadSearch {
         entryCounts = new int[hostCount];
         int entryCount = hostCount * slotsPerHost;
         entries = new SubsetList(items, entryCount);
+        moveCosts = new float[entryCount];
         blocks = new ExchangeBlock[(entryCount + ENTRIES_PER_BLOCK - 1) / ENTRIES_PER_BLOCK];
         for (int block = 0; block < blocks.length; block++) {
             blocks[block] = new ExchangeBlock(
@@ -80,6 +84,13 @@ final class OverloadSearch {
             WorkBudget.checkInterrupt();
             assignGreedily(item);
         }
+        updateAllHosts();
+        return repairViolations(budget);
+    }
+
+    /** As {@link #findFeasible}, but {@code item} is the only unassigned item that gets a host. */
+    boolean insertItem(int item, WorkBudget budget) {
+        assignGreedily(item);
         updateAllHosts();
         return repairViolations(budget);
     }
@@ -183,13 +194,15 @@ final class OverloadSearch {
         }
 
         unchargedWork += (dimensionCount + 1L) * (40 + block.initialScores.length / 4);
-        for (int index = block.findScoreBelow(scores, 0, bestScore);
+        float moveCost = moveCosts[outgoingEntry];
+        for (int index = block.findScoreBelow(scores, 0, bestScore - moveCost);
                 index >= 0;
-                index = block.findScoreBelow(scores, index + 1, bestScore)) {
+                index = block.findScoreBelow(scores, index + 1, bestScore - moveCost)) {
             int incomingEntry = blockIndex * ENTRIES_PER_BLOCK + index;
             if (incomingEntry / slotsPerHost != host) {
-                float score =
-                        scores[index] + (items.hasConflicts ? computeConflictCost(outgoingEntry, incomingEntry) : 0);
+                float score = scores[index]
+                        + moveCost
+                        + (items.hasConflicts ? computeConflictCost(outgoingEntry, incomingEntry) : 0);
                 if (score < bestScore) {
                     bestScore = score;
                     bestOutgoing = outgoingEntry;
@@ -252,10 +265,17 @@ final class OverloadSearch {
         }
         IntList hostItems = assignment.getItems(host);
         hostItems.shuffle(random);
-
+        // The pairs and triples consist of the first items, which should be those that move in any case.
+        int movingCount = items.stayingItems == null
+                ? hostItems.size()
+                : items.stayingItems.partitionItems(hostItems, assignment.getHostType(host));
         int count = entries.enumerateSubsets(hostItems, first, slotsPerHost);
         entryCounts[host] = count;
         Arrays.fill(block.initialScores, start, start + count, -computeCost(host));
+        for (int slot = 0; items.stayingItems != null && slot < count; slot++) {
+            moveCosts[first + slot] = StayingItems.MOVE_COST * entries.countMembers(first + slot, movingCount);
+            block.initialScores[start + slot] += moveCosts[first + slot];
+        }
         for (int dimension = 0; dimension < dimensionCount; dimension++) {
             Arrays.fill(block.weights[dimension], start, start + count, weights[host][dimension]);
             int excess = assignment.getExcesses(host)[dimension];

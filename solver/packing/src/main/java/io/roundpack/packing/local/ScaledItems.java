@@ -52,6 +52,10 @@ final class ScaledItems {
     /** The sum of each item's squared relative demands, a measure of how hard it is to assign. */
     final double[] squaredNorms;
 
+    /** Null if moves are free. */
+    @Nullable
+    StayingItems stayingItems;
+
     private long conflictTestCount;
 
     ScaledItems(PackingNode node) {

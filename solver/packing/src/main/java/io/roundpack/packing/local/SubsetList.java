@@ -52,6 +52,11 @@ final class SubsetList {
         }
     }
 
+    /** Returns how many members of {@code subset} have at least {@code minIndex} in the enumerated list. */
+    int countMembers(int subset, int minIndex) {
+        return minIndex < Long.SIZE ? Long.bitCount(members[subset] >>> minIndex) : 0;
+    }
+
     private long getParentMembers(int subset) {
         return members[subset] & (members[subset] - 1);
     }

@@ -1,6 +1,7 @@
 package io.roundpack.packing.lp;
 
 import io.roundpack.model.HostSupply;
+import io.roundpack.packing.local.ItemOrigins;
 import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.node.RootTypes;
@@ -15,7 +16,7 @@ import java.util.List;
  * row for each origin limits its claims to 1. The duals of these rows are mutable.
  */
 public final class StayRows {
-    static final int NO_ORIGIN = 0;
+    static final int NO_ORIGIN = ItemOrigins.NO_ORIGIN;
 
     /** By origin. That of {@link #NO_ORIGIN} is 0, so its dual stays 0. */
     final double[] steps;
@@ -93,6 +94,10 @@ public final class StayRows {
                 hostTypes,
                 duals.clone(),
                 moveCost);
+    }
+
+    public ItemOrigins getOrigins() {
+        return new ItemOrigins(origins, hostTypes);
     }
 
     double getMoveCost() {

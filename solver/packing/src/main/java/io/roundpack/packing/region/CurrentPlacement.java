@@ -29,7 +29,7 @@ public final class CurrentPlacement {
                         .anyMatch(pattern -> pattern.getHostType() == HostSupply.UNLIMITED_TYPE);
     }
 
-    /** As {@link #repairPatterns}, without prices. */
+    /** As {@link #repairPatterns}, without prices. Equal items keep their hosts only if {@code rootTypes} separates their origins. */
     static List<PricedHost> repairHosts(ProblemRecord record, RootTypes rootTypes) {
         List<Pattern> patterns = repairPatterns(record, rootTypes);
         return PricedHost.fromPlacement(PlacementRecord.newBuilder()

@@ -5,6 +5,7 @@ import io.roundpack.model.HostSupply;
 import io.roundpack.packing.dive.PacedDive;
 import io.roundpack.packing.hosts.HostCountSearch;
 import io.roundpack.packing.local.LocalSearch;
+import io.roundpack.packing.local.NearSearch;
 import io.roundpack.packing.lp.ColumnGeneration;
 import io.roundpack.packing.lp.StayRows;
 import io.roundpack.packing.lp.WarmStart;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardSearch {
     /** From this number of items per host on, local search beats the LP. */
-    private static final double MIN_LOCAL_SEARCH_PATTERN_SIZE = 14;
+    static final double MIN_LOCAL_SEARCH_PATTERN_SIZE = 14;
 
     /** From this number of dimensions on, as with samples, it does so at any number of items per host. */
     private static final int MIN_LOCAL_SEARCH_DIMENSION_COUNT = 24;
@@ -34,6 +35,7 @@ final class ShardSearch {
     private static final long MIN_LP_WORK_PER_TYPE = 60_000;
 
     private static final double REMOVAL_BUDGET_SHARE = 0.1;
+    private static final double NEAR_REMOVAL_BUDGET_SHARE = 0.6;
     private static final double LP_BUDGET_SHARE = 0.35;
     private static final double COLD_STEP_SIZE = 0.5;
     private static final double WARM_STEP_SIZE = 0.05;
@@ -71,7 +73,7 @@ final class ShardSearch {
 
     /** @param startPrices by type, or empty */
     void searchPlacement(double[] startPrices, WorkBudget budget) {
-        if ((stays == null && node.countItems() >= MIN_LOCAL_SEARCH_PATTERN_SIZE * hosts.size())
+        if (node.countItems() >= MIN_LOCAL_SEARCH_PATTERN_SIZE * hosts.size()
                 || node.getDimensionCount() >= MIN_LOCAL_SEARCH_DIMENSION_COUNT
                 || budget.getRemaining() < MIN_LP_WORK_PER_TYPE * node.getTypeCount()) {
             runLocalSearch(budget);
@@ -114,7 +116,10 @@ final class ShardSearch {
         int lowerBound = computeVolumeBound();
         if (stays != null) {
             // A fill would move every item.
-            offerPlacement(LocalSearch.removeHosts(node, hosts, Math.max(1, lowerBound), random, budget));
+            NearSearch search = new NearSearch(node, stays.getOrigins(), random);
+            offerPlacement(search.removeHosts(hosts, Math.max(1, lowerBound), budget.createSlice((long)
+                    (NEAR_REMOVAL_BUDGET_SHARE * budget.getRemaining()))));
+            offerPlacement(search.drainHost(hosts, budget));
             return;
         }
         LocalSearch.reduceHosts(node, hosts, lowerBound, random.nextLong(), budget)

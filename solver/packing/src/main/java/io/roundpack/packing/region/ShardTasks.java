@@ -44,21 +44,6 @@ public final class ShardTasks implements TaskKind {
     /** That takes over ten minutes, unless the shards are so easy that their tasks end early. */
     private static final int MAX_IDLE_ROUND_COUNT = 100;
 
-    /** In moves: what the first round pays for a host, and the most that any pays. See journal/stay-bonus.md. */
-    private static final double FIRST_HOST_PRICE = 250;
-
-    private static final double MAX_HOST_PRICE = 2000;
-
-    /** That of the price of a host in one round, and in one that has stalled. */
-    private static final double PRICE_GROWTH = 1.15;
-
-    private static final double STALLED_PRICE_GROWTH = 1.5;
-
-    /** With more items on a host, or fewer item types, the shards are far faster without a bonus, and few moves are easy to find later. */
-    private static final double MAX_STAYING_PATTERN_SIZE = 12;
-
-    private static final int MIN_STAYING_TYPE_COUNT = 1000;
-
     private final ProblemRecord record;
     private final Instance instance;
     private final RootTypes rootTypes;
@@ -92,12 +77,15 @@ public final class ShardTasks implements TaskKind {
 
     @Override
     public long getMinBudget(PlanningContext context) {
-        return context.isShardedRound() ? ShardSizes.selectBudget(context) : 0;
+        boolean replacesDives =
+                HostPrices.excludesDistantSearch(context.hints().getRegion()) && context.mayImproveIncumbent();
+        return context.isShardedRound() || replacesDives ? ShardSizes.selectBudget(context) : 0;
     }
 
     @Override
     public void planTasks(PlanningContext context, int slotCount, RoundDraft round) {
-        List<PricedHost> hosts = selectPlacement(context.state(), context.hints());
+        Start start = selectStart(context.state(), context.hints());
+        List<PricedHost> hosts = start.hosts;
         List<PricedHost> unpriced =
                 hosts.stream().filter(host -> !host.isPriced()).toList();
         int itemCount = PricedHost.countItems(unpriced.isEmpty() ? hosts : unpriced);
@@ -112,10 +100,9 @@ public final class ShardTasks implements TaskKind {
         List<SortedMap<Integer, HostQuotas.Quota>> quotas =
                 HostQuotas.divideHosts(instance.getHostSupply(), hosts, shards);
         boolean mayPinItems = mayPinItems(context.root(), record);
-        double hostPrice = selectHostPrice(context.state(), context.hints());
         for (int index = 0; index < shards.size(); index++) {
             ByteString input = ShardInputs.createInput(
-                            record, instance, shards.get(index), quotas.get(index), hostPrice)
+                            record, instance, shards.get(index), quotas.get(index), start.hostPrice)
                     .setIndex(index)
                     .setMayPinItems(mayPinItems)
                     .setRoundWork(round.getBudget())
@@ -180,41 +167,36 @@ public final class ShardTasks implements TaskKind {
         return WarmStart.createFromPlacement(root, patterns, prices);
     }
 
-    /** Returns the moves that the round pays for a host, or 0 if it ignores the current hosts. */
-    private double selectHostPrice(SearchState state, SearchHints hints) {
-        if (hints.getRegion().hasPlacement()) {
-            return hints.getRegion().getHostPrice();
-        }
-        return staysNear(rootTypes, record, state.incumbent().objective()) ? FIRST_HOST_PRICE : 0;
-    }
-
-    /** Returns whether the shards of {@code problem}, which has a placement with {@code objective}, will stay near its current hosts. */
-    public static boolean staysNear(RootTypes rootTypes, ProblemRecord problem, int objective) {
-        PackingNode root = rootTypes.getNode();
-        return problem.getCurrentHostsCount() > 0
-                && PlanningContext.isRegion(root, problem.getParameters())
-                && root.countItems()
-                        < MAX_STAYING_PATTERN_SIZE
-                                * objective
-                                / root.getHosts().getSupply().getMeanCost()
-                && root.getTypeCount() >= MIN_STAYING_TYPE_COUNT
-                && !mayPinItems(root, problem)
-                && !CurrentPlacement.needsAddedHost(problem, rootTypes);
-    }
+    /** The placement that a round improves, and the moves that it pays for a host. */
+    private record Start(List<PricedHost> hosts, double hostPrice) {}
 
     /**
-     * Returns the placement of the hints, which has prices, unless the incumbent is better. A search that pays for moves starts
-     * from the current hosts instead, and keeps them until each has been in a shard.
+     * Returns the placement of the hints, which has prices, unless a kind of task that ignores moves has found a better one. A
+     * search that pays for moves starts from the current hosts, and keeps them until each has been in a shard.
      */
-    private List<PricedHost> selectPlacement(SearchState state, SearchHints hints) {
+    private Start selectStart(SearchState state, SearchHints hints) {
         List<PricedHost> hosts = PricedHost.fromRecord(hints.getRegion().getPlacement());
-        if (selectHostPrice(state, hints) > 0 && !hasSearchedAllHosts(hints)) {
-            return hosts.isEmpty() ? CurrentPlacement.repairHosts(record, rootTypes) : hosts;
+        int objective = state.incumbent().objective();
+        if (hosts.isEmpty()) {
+            double hostPrice = HostPrices.selectFirstPrice(rootTypes, record, objective);
+            // The first incumbent of a region is its current placement.
+            boolean needsRepair =
+                    hostPrice > 0 && !PlanningContext.isRegion(rootTypes.getNode(), record.getParameters());
+            return new Start(
+                    needsRepair
+                            ? CurrentPlacement.repairHosts(
+                                    record, RootTypes.separateOrigins(instance, record.getCurrentHostsList()))
+                            : decodeHosts(state.incumbent()),
+                    hostPrice);
         }
-        return hosts.isEmpty() || computeObjective(hosts) > state.incumbent().objective()
-                ? PricedHost.fromPlacement(PackingRecords.parseMessage(
-                        PlacementRecord.parser(), state.incumbent().content()))
-                : hosts;
+        double hostPrice = hints.getRegion().getHostPrice();
+        return computeObjective(hosts) <= objective || (hostPrice > 0 && !hasSearchedAllHosts(hints))
+                ? new Start(hosts, hostPrice)
+                : new Start(decodeHosts(state.incumbent()), 0);
+    }
+
+    private static List<PricedHost> decodeHosts(Solution solution) {
+        return PricedHost.fromPlacement(PackingRecords.parseMessage(PlacementRecord.parser(), solution.content()));
     }
 
     private int computeObjective(List<PricedHost> hosts) {
@@ -238,8 +220,10 @@ public final class ShardTasks implements TaskKind {
         bestOutputs.values().forEach(output -> hosts.addAll(PricedHost.fromRecord(output.getPlacement())));
         BitSet replacedItems = new BitSet();
         hosts.forEach(host -> host.items().forEach(replacedItems::set));
-        List<PricedHost> start = selectPlacement(state, hints);
-        start.stream().filter(host -> !replacedItems.get(host.items().get(0))).forEachOrdered(hosts::add);
+        Start start = selectStart(state, hints);
+        start.hosts.stream()
+                .filter(host -> !replacedItems.get(host.items().get(0)))
+                .forEachOrdered(hosts::add);
         Solution solution = new Solution(
                 computeObjective(hosts),
                 PricedHost.toPlacement(
@@ -248,15 +232,17 @@ public final class ShardTasks implements TaskKind {
                                 instance.getHostSupply().getTypeCount() > 1)
                         .toByteString());
         boolean hasStalled =
-                computeObjective(start) - solution.objective() <= MAX_STALLED_GAIN_SHARE * solution.objective();
-        double hostPrice = selectHostPrice(state, hints);
+                computeObjective(start.hosts) - solution.objective() <= MAX_STALLED_GAIN_SHARE * solution.objective();
+        int stalledRoundCount = hasStalled ? hints.getRegion().getStalledRoundCount() + 1 : 0;
+        double hostPrice = start.hostPrice;
         if (hasSearchedAllHosts(hints)) {
-            hostPrice = Math.min(MAX_HOST_PRICE, hostPrice * (hasStalled ? STALLED_PRICE_GROWTH : PRICE_GROWTH));
+            hostPrice = HostPrices.selectNextPrice(
+                    rootTypes.getNode(), record, hostPrice, solution.objective(), stalledRoundCount);
         }
         SearchHints next = hints.toBuilder()
                 .setStalledWork(hints.getStalledWork() + work)
                 .setRegion(hints.getRegion().toBuilder()
-                        .setStalledRoundCount(hasStalled ? hints.getRegion().getStalledRoundCount() + 1 : 0)
+                        .setStalledRoundCount(stalledRoundCount)
                         .setHostPrice(hostPrice)
                         .setPlacement(PricedHost.toRecord(hosts))
                         .setElapsedWork(hints.getRegion().getElapsedWork()

@@ -4,9 +4,11 @@ import io.roundpack.model.Instance;
 import io.roundpack.packing.classes.ClassBoundTasks;
 import io.roundpack.packing.hints.Phase;
 import io.roundpack.packing.node.PackingNode;
+import io.roundpack.packing.region.HostPrices;
 import io.roundpack.packing.region.ShardTasks;
 import io.roundpack.packing.strategy.PlanningContext;
 import io.roundpack.packing.strategy.Rule;
+import io.roundpack.packing.strategy.TaskKind;
 import io.roundpack.packing.waste.WasteBoundTasks;
 import io.roundpack.records.packing.SolverParameters;
 import java.util.List;
@@ -40,6 +42,9 @@ public final class RegionRules {
                                 .map(rule -> new Rule(
                                         rule.kind(),
                                         context -> !context.isShardedRound()
+                                                && !(ignoresMoves(rule.kind())
+                                                        && HostPrices.excludesDistantSearch(
+                                                                context.hints().getRegion()))
                                                 && rule.condition().test(context),
                                         rule.weight())),
                         Stream.of(new Rule(shards, RegionRules::needsShards, 0.7)))
@@ -52,6 +57,14 @@ public final class RegionRules {
                 && context.root().countItems()
                         > (long) MAX_ITEMS_PER_SHARED_SLOT * context.limits().slotCount()
                 && !context.parameters().getDisabledKindsList().contains(ShardTasks.NAME);
+    }
+
+    /** Returns whether {@code kind} only searches for placements, which then move most items. */
+    private static boolean ignoresMoves(TaskKind kind) {
+        return kind instanceof LocalSearchTasks
+                || kind instanceof BacktrackingDiveTasks
+                || kind instanceof RecombinationTasks
+                || kind instanceof StagedDiveTasks;
     }
 
     private static boolean needsShards(PlanningContext context) {

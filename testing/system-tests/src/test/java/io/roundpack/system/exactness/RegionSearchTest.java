@@ -25,11 +25,14 @@ import io.roundpack.runtime.TaskCode;
 import io.roundpack.store.InMemoryRunStore;
 import io.roundpack.verifier.ledger.LedgerAudit;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs the search on shards on small instances, with shards of a few items. The audit checks every committed placement. */
 class RegionSearchTest {
@@ -103,6 +106,47 @@ class RegionSearchTest {
         assertThat(pairCount)
                 .as("the pairs of one current host that still share a host")
                 .isGreaterThan(itemCount / 2 / 5);
+    }
+
+    /** The current hosts are at about 70% load. A placement that ignores them keeps hardly any two neighbors together. */
+    @ParameterizedTest(name = "{0}")
+    @CsvSource({
+        "region with equal items, true, 4400, 1100, 4, 300",
+        "region with many items on a host, true, 2400, 2400, 24, 50",
+        "night below a region, false, 1200, 1200, 4, 300",
+    })
+    void incumbentStaysNearTheCurrentHosts(
+            String description, boolean isRegion, int itemCount, int typeCount, int itemsPerHost, int maxDemand)
+            throws Exception {
+        Random random = new Random(1);
+        long[][] typeDemands = IntStream.range(0, typeCount)
+                .mapToObj(type -> random.longs(3, maxDemand / 6, maxDemand).toArray())
+                .toArray(long[][]::new);
+        List<long[]> demands = new ArrayList<>();
+        IntStream.range(0, itemCount).forEach(item -> demands.add(typeDemands[item % typeCount]));
+        Collections.shuffle(demands, random);
+        ProblemRecord.Builder problem = PackingRecords.toRecord(
+                new Instance(new long[] {CAPACITY, CAPACITY, CAPACITY}, demands.toArray(long[][]::new)))
+                .toBuilder();
+        int hostCount = itemCount / itemsPerHost;
+        IntStream.range(0, itemCount).forEach(item -> problem.addCurrentHosts(item % hostCount));
+        SolverParameters.Builder parameters = isRegion
+                ? configureRegion(300).addDisabledKinds(ClassBoundTasks.NAME).addDisabledKinds(WasteBoundTasks.NAME)
+                : SolverParameters.newBuilder().setMinShardedItemCount(1).setMinShardItemCount(300);
+        InMemoryRunStore store = new InMemoryRunStore();
+
+        List<RoundReport> rounds =
+                runRounds(problem.setParameters(parameters), 100_000L * itemCount, store, 1, Faults.NONE);
+
+        int[] hosts =
+                PackingRecords.toHosts(new CommittedRun(store).readIncumbent(1).content());
+        long pairCount = IntStream.range(hostCount, itemCount)
+                .filter(item -> hosts[item] == hosts[item - hostCount])
+                .count();
+        assertThat(rounds.get(1).incumbentObjective()).isLessThan(hostCount * 4 / 5);
+        assertThat(pairCount)
+                .as("the consecutive items of one current host that still share a host")
+                .isGreaterThan((itemCount - hostCount) / 5);
     }
 
     @Test
