@@ -3,6 +3,7 @@ package io.roundpack.store.replicated.clock;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.roundpack.store.replicated.ReplicaCluster;
@@ -21,8 +22,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Each test has one open and one closed run. */
 class ClockFaultTest extends ReplicaFixture {
     private static final String CLOSED_RUN_ID = "closed";
-    /** Covers the real time that a test takes, and is far below every clock offset. */
-    private static final Duration TOLERANCE = Duration.ofMinutes(5);
+
+    private final Stopwatch testStopwatch = Stopwatch.createStarted();
 
     @ParameterizedTest
     @ValueSource(ints = {40, -40})
@@ -222,10 +223,13 @@ class ClockFaultTest extends ReplicaFixture {
 
     private void assertElapsedTime(Duration expectedDeadlineShift, Duration expectedAge) throws IOException {
         RunCatalog catalog = cluster.getCatalog(cluster.waitForLeader());
-        assertThat(catalog.listClosedRuns(expectedAge.plus(TOLERANCE), 1)).isEmpty();
-        assertThat(catalog.findRun(CLOSED_RUN_ID).orElseThrow().timeSinceClose())
-                .isCloseTo(expectedAge, TOLERANCE);
-        assertThat(catalog.findRun(RUN_ID).orElseThrow().remainingTime())
-                .isCloseTo(TIME_LIMIT.minus(expectedDeadlineShift), TOLERANCE);
+        Duration age = catalog.findRun(CLOSED_RUN_ID).orElseThrow().timeSinceClose();
+        Duration remainingTime = catalog.findRun(RUN_ID).orElseThrow().remainingTime();
+        // The clock runs during the test, and a transfer of it is wrong by at most the duration of its probe.
+        Duration tolerance = testStopwatch.elapsed().multipliedBy(2).plusSeconds(1);
+        assertThat(age).isCloseTo(expectedAge, tolerance);
+        assertThat(remainingTime).isCloseTo(TIME_LIMIT.minus(expectedDeadlineShift), tolerance);
+        // This call reads the clock later than the tolerance was measured.
+        assertThat(catalog.listClosedRuns(expectedAge.plusMinutes(5), 1)).isEmpty();
     }
 }

@@ -2,13 +2,18 @@ package io.roundpack.store.replicated.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Streams;
 import io.roundpack.store.replicated.ReplicaCluster;
 import io.roundpack.store.replicated.ReplicaFixture;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
 import io.roundpack.store.replicated.ReplicaStatus.Role;
 import java.io.IOException;
 import java.nio.file.Files;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** All masters have stopped, and not all of them can load their logs again. */
 class WaitingMasterTest extends ReplicaFixture {
@@ -27,12 +32,13 @@ class WaitingMasterTest extends ReplicaFixture {
         assertThat(cluster.getStatus(1).problem()).startsWith("Waiting for the other masters");
     }
 
-    @Test
-    void memberWithoutAnyFreeBlockBlocksNoRestart() throws IOException {
-        int full = (startCluster(3) + 1) % 3;
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void memberWithoutAnyFreeBlockBlocksNoRestart(boolean wasLeader) throws IOException {
+        startCluster(3);
         commitRounds(SNAPSHOT_INTERVAL);
         waitForOneId();
-        cluster.stopAll();
+        int full = stopWithReplicatedLog(/* offsetFromLeader= */ wasLeader ? 0 : 1);
         exhaustDisk(full);
 
         cluster.startAll(StartMode.JOIN);
@@ -69,6 +75,25 @@ class WaitingMasterTest extends ReplicaFixture {
         cluster.setFreeBytes(full, Long.MAX_VALUE / 2);
         ReplicaCluster.waitUntil(() -> cluster.getStatus(full).role() != Role.FAILED);
         assertNoCommitIsLost();
+    }
+
+    /** Stops all masters, and returns the index of one whose last entry another holds too. Otherwise they would have to wait for it. */
+    private int stopWithReplicatedLog(int offsetFromLeader) throws IOException {
+        while (true) {
+            int index = (cluster.waitForRecovery() + offsetFromLeader) % 3;
+            cluster.stopAll();
+            if (readLastEntry(index)
+                            .compareTo(Comparators.max(readLastEntry((index + 1) % 3), readLastEntry((index + 2) % 3)))
+                    <= 0) {
+                return index;
+            }
+            cluster.startAll(StartMode.JOIN);
+        }
+    }
+
+    private TermIndex readLastEntry(int index) throws IOException {
+        return Streams.findLast(readLogEntries(index).stream().map(TermIndex::valueOf))
+                .orElse(RecoveryGuard.EMPTY_LOG);
     }
 
     private void exhaustDisk(int index) throws IOException {
