@@ -14,7 +14,7 @@ the lost master returned halfway and formed a second majority, and an address th
 
 Failing the probes is not enough. A replaced master that was only cut off needs no probe to ask for votes, so Raft requests carry the addresses too.
 
-A replacement with the *same* `--address`, through a changed DNS name, is not detected. The name then decides which process gets the calls, but the old one can still send requests.
+A replacement with the *same* `--address`, through a changed DNS name, is not detected by this. [replaced-masters.md](replaced-masters.md) covers it.
 
 ## A former address in `--cluster`
 

@@ -45,14 +45,13 @@ Models noted these while they tested or fixed the code. None has a test. "Seen" 
 - A single master starts and leads without its `packs` directory, and reports a transient read error as lost data (both seen).
 - A backup with a transient read error gets its final name although it is incomplete (seen). `--allow-incomplete` refuses a directory with a damaged snapshot (seen).
 - A SIGKILL of only the trial process fails its run as too large for the heap.
-- A replacement master with the same `--address` through DNS is not told from the lost one.
+- A name in the DNS that leads back to a replaced master, which has kept running, makes the others work with it again.
 - A running backup continues after its certificate is revoked, and a worker's failed reload of credentials is only logged.
 - In a damaged backup of 0.8.0, a flipped bit in a run's id, team, labels or limits cannot be detected.
 - Untrusted handshakes are audited without a limit on their rate, and a partial write cuts one audit entry.
 - A restore loses a revocation from after its backup, if `revoked.txt` lacks it too.
-- An empty master that starts before the others have the new `--cluster` adopts their list, and reports a conflict until it restarts (seen).
 - A backup with a damaged summary may restore without its revocations, and without a warning about them.
-- `WaitingMasterTest` has no full former leader, and `ClockFaultTest` no suspension of two masters of three. The latter passes if 7 of 12 minutes count.
+- `ClockFaultTest` has no suspension of two masters of three.
 - A master writes `revocations/` before it checks whose directory it has.
 - With an outdated `--cluster` and an empty master at the former address, a restarting master applies the move and a caught-up one does not.
 - A client that only the leader refuses waits until its deadline.

@@ -1,4 +1,4 @@
-# An empty master adopts the list of a replaced one
+# An empty master joins a replaced one
 
 Found by a model that tried to break [the comparison of addresses](../member-addresses.md).
 
@@ -10,12 +10,16 @@ It also showed once without any change of the members, when the empty master had
 
 ## Cause
 
-An empty master takes the first list above version 0 that names it, although its `--cluster` has another address for a member. The two then have equal lists, so they see no conflict. The returned master's old log excludes the first master, so it counts as the only witness that is needed.
+The returned master's old log excluded the first master, so it counted as the only witness that the empty one needed. That argument allows one old disk among the two, and a replaced master is a second one.
+The empty master came to agree with it in two ways: through an outdated `--cluster`, or by taking the addresses of the first list above version 0 that named it.
+
+Reading found the same fault with a copy or an image in place of the empty disk, and with intact disks: two replaced masters of three, or three of five, formed a majority beside their successors once all had the first `--cluster` again.
 
 ## Fix
 
-None yet, and none was tried. Refusing the list does not cover an outdated `--cluster`. Both cases need the empty master to trust one peer's old exclusion (`observeOnlyOtherMember`), so it could wait for both other members instead.
+A new directory or a copy waits for the excluded master too, and an empty master applies its `--cluster` to a peer's list. Masters record each other's directories, and count a replaced one as a lost disk.
+[replaced-masters.md](../replaced-masters.md) has the options and the cost.
 
 ## Tests
 
-`ReturnedMasterTest` shows the adoption, and is expected to fail.
+`ReturnedMasterTest` has one test for each of these cases.

@@ -23,6 +23,7 @@ import io.roundpack.store.replicated.proto.CopyPacksRequest;
 import io.roundpack.store.replicated.proto.FetchPackRequest;
 import io.roundpack.store.replicated.proto.ListRevocationsRequest;
 import io.roundpack.store.replicated.proto.LogHistory;
+import io.roundpack.store.replicated.proto.MemberAddress;
 import io.roundpack.store.replicated.proto.PackBatch;
 import io.roundpack.store.replicated.proto.PackContent;
 import io.roundpack.store.replicated.proto.ProbeReply;
@@ -113,6 +114,7 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
                     .ifPresent(current -> reply.setLog(current.describeLog())
                             .addAllRecentTerms(current.getTermHistory().listRecentRecords())
                             .setContradictsCaller(contradictsCaller));
+            reply.setTrustedDisk(supervisor.isTrusted(reply.getLog()));
             supervisor
                     .findStoredLog()
                     .filter(log -> !reply.hasLog() && log.generation() == view.generation())
@@ -243,10 +245,19 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
     private void sendRaftReply(RaftMessage message, StreamObserver<RaftMessage> observer, RaftHandler handler) {
         sendReply(observer, () -> {
             identity.checkSender(message.getClusterId());
-            Optional<String> conflict =
-                    MemberAddresses.findConflict(members.listMemberAddresses(), message.getMemberAddressesList());
+            List<MemberAddress> ownAddresses = members.listMemberAddresses();
+            Optional<String> conflict = MemberAddresses.findConflict(ownAddresses, message.getMemberAddressesList());
             if (conflict.isPresent()) {
                 throw new IOException("The sender is refused, since " + conflict.get());
+            }
+            if (message.hasSenderIndex()
+                    && MemberAddresses.namesOtherDirectory(
+                            ownAddresses,
+                            message.getSenderIndex(),
+                            MemberAddresses.listDirectoryIds(
+                                    message.getMemberAddressesList(), message.getSenderIndex()))) {
+                throw new IOException(
+                        "The sender is refused, since another data directory has last answered at its address");
             }
             if (members.get().isAlone()) {
                 // It has an old disk, and may hold commits of its own. A probe brings the later list.

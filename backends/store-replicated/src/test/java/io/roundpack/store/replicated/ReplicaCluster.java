@@ -72,6 +72,8 @@ public final class ReplicaCluster implements AutoCloseable {
     private final int initialMasterCount;
     private final Map<Integer, List<Integer>> listedMastersByMaster = new ConcurrentHashMap<>();
     private final Map<Link, HostAndPort> aliasByLink = new ConcurrentHashMap<>();
+    private final Map<Link, Integer> resolvedMasterByLink = new ConcurrentHashMap<>();
+    private final Map<Integer, Integer> addressIndexByMaster = new ConcurrentHashMap<>();
     private final int snapshotInterval;
     private final Credentials credentials = Credentials.createEphemeral();
     private final Map<Link, Server> servers = new HashMap<>();
@@ -182,7 +184,12 @@ public final class ReplicaCluster implements AutoCloseable {
                 .plusMillis(suspendedMillisByMaster.getOrDefault(index, 0L))
                 .plus(clockOffsets.getOrDefault(index, Duration.ZERO));
         Replica replica = new Replica(
-                new ReplicaOptions(getDirectory(index), listedAddresses, addresses.get(index), mode, reservedBytes),
+                new ReplicaOptions(
+                        getDirectory(index),
+                        listedAddresses,
+                        addresses.get(addressIndexByMaster.getOrDefault(index, index)),
+                        mode,
+                        reservedBytes),
                 credentials,
                 address -> Rpc.openChannel(
                         addresses.contains(address) ? getAddress(new Link(index, addresses.indexOf(address))) : address,
@@ -413,6 +420,16 @@ public final class ReplicaCluster implements AutoCloseable {
         aliasByLink.put(new Link(caller, callee), HostAndPort.fromParts(host, 1));
     }
 
+    /** From its next start, the master {@code index} has the {@code --address} of {@code otherIndex}. */
+    public void shareAddress(int index, int otherIndex) {
+        addressIndexByMaster.put(index, otherIndex);
+    }
+
+    /** The calls of {@code caller} to the address of {@code callee} reach {@code resolvedIndex}, as after a change in the DNS. */
+    public void resolveAddress(int caller, int callee, int resolvedIndex) {
+        resolvedMasterByLink.put(new Link(caller, callee), resolvedIndex);
+    }
+
     public void restartWithListedMasters(int index, Integer... listedMasters) throws IOException {
         stopMaster(index);
         setListedMasters(index, listedMasters);
@@ -537,7 +554,7 @@ public final class ReplicaCluster implements AutoCloseable {
             @SuppressWarnings("unchecked") // The handler belongs to the method of the call.
             public <Q, R> ServerCall.Listener<Q> interceptCall(
                     ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-                Replica callee = replicas.get(link.callee());
+                Replica callee = replicas.get(resolvedMasterByLink.getOrDefault(link, link.callee()));
                 MethodDescriptor<Q, R> method = call.getMethodDescriptor();
                 calledMethods.add(method);
                 if (callee == null

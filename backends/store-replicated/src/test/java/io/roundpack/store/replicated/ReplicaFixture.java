@@ -21,6 +21,7 @@ import io.roundpack.store.PackLocation;
 import io.roundpack.store.RunStore;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
 import io.roundpack.store.replicated.backup.ClusterRestore;
+import io.roundpack.store.replicated.membership.MemberBinding;
 import io.roundpack.store.replicated.membership.MemberList;
 import io.roundpack.store.replicated.membership.MemberView;
 import io.roundpack.store.replicated.pack.SegmentFile;
@@ -165,6 +166,15 @@ public abstract class ReplicaFixture {
                 && Files.mismatch(getIdFile(0), getIdFile(2)) < 0);
     }
 
+    /** Waits until the master has stored that its directory, which was new or a copy, has caught up. */
+    public void waitForConfirmedDirectory(int index) {
+        Path directory = cluster.getDirectory(index);
+        ReplicaCluster.waitUntil(() -> MemberBinding.readMember(directory)
+                .orElseThrow()
+                .getFileIdentity()
+                .endsWith(" " + Files.getAttribute(directory.resolve("lock"), "unix:ctime")));
+    }
+
     public Path getIdFile(int index) {
         return cluster.getDirectory(index).resolve("cluster-id");
     }
@@ -187,6 +197,21 @@ public abstract class ReplicaFixture {
         cluster.stopMaster(index);
         deleteDirectory(cluster.getDirectory(index));
         copyDirectory(root.resolve("backup"), cluster.getDirectory(index));
+    }
+
+    /** Like {@link #restoreDisk} for a stopped master, but keeps the file {@code lock}, as an image of the block device does. */
+    public void restoreImage(int index) throws IOException {
+        Path directory = cluster.getDirectory(index);
+        for (Path path : MoreFiles.listFiles(directory)) {
+            if (!path.endsWith("lock")) {
+                deleteDirectory(path);
+            }
+        }
+        for (Path path : MoreFiles.listFiles(root.resolve("backup"))) {
+            if (!path.endsWith("lock")) {
+                copyDirectory(path, directory.resolve(path.getFileName()));
+            }
+        }
     }
 
     /** Replaces the stopped cluster by a new one from {@code backup}, and keeps its directories as {@code replaced-INDEX}. */

@@ -67,6 +67,25 @@ public final class InitialMembers {
                 : MemberList.EMPTY;
     }
 
+    /**
+     * Returns the list that a master without a cluster takes from a peer; empty if it takes none. The peer may be a replaced master,
+     * so {@code --cluster} gives the addresses as it does for a stored list.
+     */
+    static Optional<MemberList> findAdoptedList(ReplicaOptions options, MemberList peerList) {
+        Member ownMember = peerList.findMember(options.address()).orElse(null);
+        if (ownMember == null || ownMember.getRole() != Member.Role.ROLE_VOTER) {
+            return Optional.of(peerList);
+        }
+        MemberList list = applyAddresses(options, peerList, OptionalInt.of(ownMember.getIndex()));
+        // One of two voters has a single witness, so only --cluster shows that this one is still a member.
+        boolean hasUnlistedWitness = list.getOldVoters().size() == 2
+                && list.getMembers().stream()
+                        .filter(member ->
+                                !member.equals(ownMember) && list.getOldVoters().contains(member.getIndex()))
+                        .anyMatch(member -> !options.masterAddresses().contains(MemberList.parseAddress(member)));
+        return hasUnlistedWitness ? Optional.empty() : Optional.of(list);
+    }
+
     /** A {@code --cluster} that lists every member in its order gives their present addresses. */
     private static MemberList applyAddresses(ReplicaOptions options, MemberList list, OptionalInt storedIndex) {
         List<HostAndPort> addresses = options.masterAddresses();

@@ -24,6 +24,12 @@ public final class MemberAddresses {
                             .map(Peer::getReportedAddress)
                             .orElse(member.getAddress()))
                     .setListedAddress(member.getAddress())
+                    .setDirectoryId(
+                            member.getIndex() == view.ownIndex()
+                                    ? binding.getDirectoryId()
+                                    : view.findPeer(member.getIndex())
+                                            .map(Peer::getDirectoryId)
+                                            .orElse(""))
                     .setMoved(binding.hasMoved(member.getIndex()))
                     .build());
         }
@@ -49,5 +55,23 @@ public final class MemberAddresses {
             }
         }
         return Optional.empty();
+    }
+
+    /**
+     * Returns whether the owner of {@code addresses} has last reached none of {@code directoryIds} as the member {@code index}. One name
+     * can lead to several machines.
+     */
+    public static boolean namesOtherDirectory(List<MemberAddress> addresses, int index, List<String> directoryIds) {
+        return !directoryIds.isEmpty()
+                && listDirectoryIds(addresses, index).stream().anyMatch(id -> !directoryIds.contains(id));
+    }
+
+    /** Returns at most one id; none from release 0.8.0, or for a member that has never answered. */
+    public static List<String> listDirectoryIds(List<MemberAddress> addresses, int index) {
+        return addresses.stream()
+                .filter(address ->
+                        address.getIndex() == index && !address.getDirectoryId().isEmpty())
+                .map(MemberAddress::getDirectoryId)
+                .toList();
     }
 }

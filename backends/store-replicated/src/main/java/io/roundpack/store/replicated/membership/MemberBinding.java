@@ -7,6 +7,7 @@ import io.roundpack.store.AtomicFiles;
 import io.roundpack.store.ChecksummedFiles;
 import io.roundpack.store.replicated.disk.DataDirectory;
 import io.roundpack.store.replicated.disk.LogStorage;
+import io.roundpack.store.replicated.proto.MemberDirectory;
 import io.roundpack.store.replicated.proto.MemberListRecord.Member;
 import io.roundpack.store.replicated.proto.ProbeReply;
 import io.roundpack.store.replicated.proto.StoredMember;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -111,6 +113,25 @@ public final class MemberBinding {
         return member.getReportedAddressByAliasOrDefault(address.toString(), address.toString());
     }
 
+    String getDirectoryId() {
+        return fileIdentity;
+    }
+
+    /** Returns the id of this directory, and then those of which it is a copy. */
+    List<String> listDirectoryIds() {
+        StoredMember current = member;
+        return Stream.of(fileIdentity, current.getFileIdentity(), current.getPreviousFileIdentity())
+                .filter(id -> !id.isEmpty())
+                .distinct()
+                .toList();
+    }
+
+    /** Returns the id of the directory with which the member {@code index} last took part; empty if that is unknown. */
+    String getDirectoryId(int index) {
+        return member.getDirectoryByIndexOrDefault(index, MemberDirectory.getDefaultInstance())
+                .getId();
+    }
+
     boolean hasMoved(int index) {
         return member.getMovedIndexesList().contains(index);
     }
@@ -143,11 +164,14 @@ public final class MemberBinding {
         reply.setUnconfirmed(!current.getFileIdentity().equals(fileIdentity))
                 .setForkTerm(current.getForkTerm())
                 .setStoredListVersion(storedListVersion)
-                .setSourceId(current.getSourceId());
+                .setSourceId(current.getSourceId())
+                .putAllDirectoryByIndex(current.getDirectoryByIndexMap())
+                .addAllDirectoryIds(listDirectoryIds());
     }
 
     /**
-     * Confirms the directory of a master that has caught up, and passes the fork term from member to member.
+     * Confirms the directory of a master that has caught up, passes the fork term from member to member, and records the
+     * directories with which the other members take part.
      *
      * @param replies the last filtered reply of each peer; the default instance for one that has not answered
      * @param leaderTerm present if this master leads
@@ -163,16 +187,57 @@ public final class MemberBinding {
         if (!hasOriginal && (replies.isEmpty() || replies.stream().anyMatch(ProbeReply::hasLog))) {
             forkTerm = leaderTerm;
         }
+        StoredMember.Builder confirmedMember = member.toBuilder();
         if (forkTerm.isPresent()) {
-            StoredMember confirmedMember = member.toBuilder()
+            confirmedMember
+                    .setPreviousFileIdentity(
+                            isUnconfirmed() ? member.getFileIdentity() : member.getPreviousFileIdentity())
                     .setFileIdentity(fileIdentity)
                     .setForkTerm(Math.max(member.getForkTerm(), forkTerm.getAsLong()))
                     .clearSourceId()
-                    .build();
-            isStored &= confirmedMember.equals(member);
-            member = confirmedMember;
+                    .clearWitnessDirectoryIds();
         }
+        for (ProbeReply reply : replies) {
+            if (!reply.getLog().getTermVerified()) {
+                continue;
+            }
+            if (reply.getDirectoryIdsCount() == 0) {
+                confirmedMember.removeDirectoryByIndex(reply.getMasterIndex());
+            } else {
+                confirmedMember.putDirectoryByIndex(
+                        reply.getMasterIndex(),
+                        MemberDirectory.newBuilder()
+                                .setId(reply.getDirectoryIds(0))
+                                .setAddress(reply.getAddress())
+                                .build());
+            }
+        }
+        isStored &= confirmedMember.build().equals(member);
+        member = confirmedMember.build();
         storeMember();
+    }
+
+    /** Lets an unconfirmed directory restart with the senders of {@code replies}, from which it has just taken its bounds. */
+    public synchronized void recordWitnesses(List<ProbeReply> replies) {
+        if (isUnconfirmed()) {
+            StoredMember.Builder changedMember =
+                    member.toBuilder().clearWitnessDirectoryIds().addWitnessDirectoryIds(fileIdentity);
+            replies.stream()
+                    .flatMap(reply -> reply.getDirectoryIdsList().stream().limit(1))
+                    .forEach(changedMember::addWitnessDirectoryIds);
+            member = changedMember.build();
+            isStored = false;
+            storeMember();
+        }
+    }
+
+    /** Returns whether this directory would know it if the sender of {@code reply} had been replaced. */
+    public boolean knowsReplacementsOf(ProbeReply reply) {
+        return !isUnconfirmed()
+                || member.getWitnessDirectoryIdsList()
+                        .containsAll(List.of(
+                                fileIdentity,
+                                reply.getDirectoryIdsList().stream().findFirst().orElse("")));
     }
 
     /** A master with a full disk must start, so a later call repeats a failed write. */

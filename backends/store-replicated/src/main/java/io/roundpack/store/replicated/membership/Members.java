@@ -88,7 +88,11 @@ public final class Members implements Supplier<MemberView>, AutoCloseable {
         if (shouldAdoptPeerList(record, hasOtherHistory)) {
             synchronized (this) {
                 if (shouldAdoptPeerList(record, hasOtherHistory)) {
-                    setList(new MemberList(record), /* isFromPeer= */ true);
+                    MemberList list = new MemberList(record);
+                    (identity.getClusterId().isEmpty()
+                                    ? InitialMembers.findAdoptedList(options, list)
+                                    : Optional.of(list))
+                            .ifPresent(adoptedList -> setList(adoptedList, /* isFromPeer= */ true));
                 }
             }
         }

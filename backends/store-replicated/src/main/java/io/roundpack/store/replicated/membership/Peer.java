@@ -88,6 +88,9 @@ public final class Peer implements AutoCloseable {
     /** Bounds the memory that a slow or paused peer holds. It fetches the packs that it missed by itself. */
     private static final int MAX_UPLOAD_QUEUE_BYTES = 64 << 20;
 
+    /** No master answers a probe with this code. */
+    private static final Status ADDRESS_CONFLICT_STATUS = Status.ABORTED;
+
     private static final int CONNECT_TIMEOUT_MILLIS = 500;
     private static final int TIMEOUTS_BEFORE_RECONNECT = 2;
 
@@ -119,8 +122,10 @@ public final class Peer implements AutoCloseable {
 
     private volatile @Nullable Probe lastProbe;
     private volatile String reportedAddress;
+    private volatile String directoryId;
     private volatile String probeError = "";
     private volatile boolean absent;
+    private volatile boolean hasAddressConflict;
     /** A silent peer is noticed after the short timeout, and one that is only slow stays a member. */
     private volatile long probeTimeoutSeconds = PROBE_TIMEOUT_SECONDS;
     /** Whether the last reply with a log was from a copy of this cluster. A failed probe does not reset it. */
@@ -153,6 +158,7 @@ public final class Peer implements AutoCloseable {
         this.masterIndex = masterIndex;
         this.address = address;
         reportedAddress = identity.getBinding().resolveAlias(address);
+        directoryId = identity.getBinding().getDirectoryId(masterIndex);
         controlChannel = context.channelFactory().apply(address);
         packChannel = context.channelFactory().apply(address);
         uploads = new Batcher<>(
@@ -189,6 +195,11 @@ public final class Peer implements AutoCloseable {
     /** Returns the {@code --address} of the peer's last reply, of which {@link #getAddress} may be an alias. */
     String getReportedAddress() {
         return reportedAddress;
+    }
+
+    /** Returns the id of the directory in the peer's last reply; empty if that is unknown. */
+    String getDirectoryId() {
+        return directoryId;
     }
 
     /** Has no effect after the first call. */
@@ -251,6 +262,11 @@ public final class Peer implements AutoCloseable {
         return probeError;
     }
 
+    /** Returns whether the last probe has failed because the peer takes another process for one of the members. */
+    public boolean hasAddressConflict() {
+        return hasAddressConflict;
+    }
+
     /** Probes the peer and keeps both connections open. Only one thread calls this method. */
     private void refreshProbe() throws InterruptedIOException {
         long sentNanos = System.nanoTime();
@@ -264,6 +280,7 @@ public final class Peer implements AutoCloseable {
                 diverged = identity.isDivergedCopy(reply);
                 compared = true;
             }
+            hasAddressConflict = false;
             lastProbe = probe;
             probeError = "";
             timeoutCount = 0;
@@ -275,6 +292,7 @@ public final class Peer implements AutoCloseable {
                 packChannel.resetConnectBackoff();
             }
         } catch (StatusRuntimeException e) {
+            hasAddressConflict = e.getStatus().getCode() == ADDRESS_CONFLICT_STATUS.getCode();
             lastProbe = null;
             probeError = describeError(e);
             boolean silent = e.getStatus().getCode() == Status.Code.DEADLINE_EXCEEDED;
@@ -350,6 +368,7 @@ public final class Peer implements AutoCloseable {
         RaftMessage.Builder message = RaftMessage.newBuilder()
                 .setRequest(UnsafeByteOperations.unsafeWrap(request))
                 .addAllMemberAddresses(members.listMemberAddresses())
+                .setSenderIndex(members.get().ownIndex())
                 .setClusterId(identity.getClusterId());
         clock.findMillis().ifPresent(message::setClusterClockMillis);
         CallOptions callOptions = CallOptions.DEFAULT
@@ -464,11 +483,25 @@ public final class Peer implements AutoCloseable {
         if (!reply.getAddress().isEmpty()) {
             reportedAddress = reply.getAddress();
         }
+        String reportedId = reply.getDirectoryIdsList().stream().findFirst().orElse("");
+        if (!directoryId.isEmpty() && !reportedId.equals(directoryId)) {
+            // The connection for packs may still lead to the earlier process.
+            packChannel.enterIdle();
+        }
+        directoryId = reportedId;
         Optional<String> conflict =
                 MemberAddresses.findConflict(members.listMemberAddresses(), reply.getMemberAddressesList());
+        if (conflict.isEmpty()
+                && MemberAddresses.namesOtherDirectory(
+                        reply.getMemberAddressesList(),
+                        members.get().ownIndex(),
+                        identity.getBinding().listDirectoryIds())) {
+            conflict = Optional.of("it has last reached another data directory at the address of this master. If that"
+                    + " lasts, check how it resolves the address, and stop the other master there");
+        }
         if (conflict.isPresent()) {
             compared = false;
-            throw Status.FAILED_PRECONDITION.withDescription(conflict.get()).asRuntimeException();
+            throw ADDRESS_CONFLICT_STATUS.withDescription(conflict.get()).asRuntimeException();
         }
         return reply;
     }

@@ -29,6 +29,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -67,6 +68,9 @@ public final class RaftSupervisor implements Closeable {
     /** The bounds that need no probe: those of an earlier node, or the first log if the operator trusts it. */
     private Optional<RecoveryGuard.Bounds> knownBounds = Optional.empty();
 
+    /** The last entry of the first log, if the operator trusts it. */
+    private volatile Optional<TermIndex> trustedEntry = Optional.empty();
+
     public RaftSupervisor(
             ReplicaOptions options,
             DataDirectory directory,
@@ -89,6 +93,11 @@ public final class RaftSupervisor implements Closeable {
 
     public Optional<StoredLog> findStoredLog() {
         return storedLog;
+    }
+
+    /** Returns whether the operator vouches for {@code log}. That ends with its next entry, since the process may be replaced later. */
+    public boolean isTrusted(LogState log) {
+        return trustedEntry.equals(Optional.of(RecoveryGuard.getLastEntry(log)));
     }
 
     /** Returns why {@link #findNode} is empty. */
@@ -178,7 +187,7 @@ public final class RaftSupervisor implements Closeable {
                 replaceLog(damage.get().description());
             } else {
                 if (!current.getGuard().isCaughtUp() && identity.isVerified()) {
-                    current.getBoundsFinder().observePeers(knownBounds);
+                    current.getBoundsFinder().observePeers(identity.getBinding(), knownBounds);
                 }
                 current.enableElections();
             }
@@ -287,6 +296,7 @@ public final class RaftSupervisor implements Closeable {
             // An empty log has forgotten everything, and two of them would create a new cluster.
             if (options.startMode() == StartMode.TRUST_DISK && log.getLastEntryIndex() >= 0) {
                 knownBounds = Optional.of(RecoveryGuard.computeBounds(List.of(log)));
+                trustedEntry = Optional.of(RecoveryGuard.getLastEntry(log));
             }
         }
     }

@@ -3,6 +3,7 @@ package io.roundpack.store.replicated.recovery;
 import com.google.common.collect.Maps;
 import io.roundpack.store.replicated.Quorum;
 import io.roundpack.store.replicated.membership.MasterExclusion;
+import io.roundpack.store.replicated.membership.MemberBinding;
 import io.roundpack.store.replicated.membership.MemberView;
 import io.roundpack.store.replicated.membership.Peer;
 import io.roundpack.store.replicated.proto.DirectoryOrigin;
@@ -10,7 +11,7 @@ import io.roundpack.store.replicated.proto.LogState;
 import io.roundpack.store.replicated.proto.ProbeReply;
 import io.roundpack.store.replicated.raft.RaftNode;
 import java.io.IOException;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,6 +20,13 @@ import java.util.function.Supplier;
 
 /** Derives the bounds and the fence term of a {@link RecoveryGuard} from the probes since the start of its node. */
 public final class BoundsFinder {
+    private static final String EXCLUDED_PROBLEM =
+            "Waiting for the excluded master, since a data directory is new, a copy or that of a replaced master. Check --cluster."
+                    + " If the excluded master is lost too, and the remaining one was never replaced, restart that once with --trust-disk";
+    private static final String SUPERSEDED_PROBLEM =
+            "Most masters have empty data directories or those of replaced masters, so commits may be lost. Stop the"
+                    + " replaced masters, and check --cluster and the mounts";
+
     private final RaftNode node;
     private final RecoveryGuard guard;
     private final Supplier<MemberView> members;
@@ -36,7 +44,15 @@ public final class BoundsFinder {
      *
      * @param knownBounds take effect once one peer has compared its history with that of this node
      */
-    public void observePeers(Optional<RecoveryGuard.Bounds> knownBounds) {
+    public void observePeers(MemberBinding binding, Optional<RecoveryGuard.Bounds> knownBounds) {
+        boolean hadBounds = guard.findTermBound().isPresent();
+        findBounds(binding, knownBounds);
+        if (!hadBounds && guard.findTermBound().isPresent()) {
+            binding.recordWitnesses(listRepliesSinceStart());
+        }
+    }
+
+    private void findBounds(MemberBinding binding, Optional<RecoveryGuard.Bounds> knownBounds) {
         MemberView view = members.get();
         List<Peer> peers = view.peers();
         guard.observeResponsivePeers(peers.stream()
@@ -49,27 +65,38 @@ public final class BoundsFinder {
             // One of these probes may have brought the newer list.
             return;
         }
-        LogState ownLog = node.describeLog();
-        Quorum quorum = view.getQuorum();
-        for (ProbeReply reply : replies) {
-            if (reply.getOrigin() == DirectoryOrigin.ORIGIN_VERIFIED) {
-                knownBounds.ifPresent(guard::lowerBounds);
-            }
-            LogState newestLog = RecoveryGuard.isNewer(ownLog, reply.getLog()) ? ownLog : reply.getLog();
-            if (MasterExclusion.appliesTo(view)
-                    && MasterExclusion.holdsOnly(newestLog, node.getMasterIndex(), reply.getMasterIndex())) {
-                guard.observeOnlyOtherMember(reply.getLog(), ownLog);
-            }
+        if (replies.stream().anyMatch(reply -> reply.getOrigin() == DirectoryOrigin.ORIGIN_VERIFIED)) {
+            knownBounds.ifPresent(guard::lowerBounds);
         }
-        Map<Integer, LogState> logByIndex = new HashMap<>(Map.of(node.getMasterIndex(), ownLog));
-        replies.forEach(reply -> logByIndex.put(reply.getMasterIndex(), reply.getLog()));
+        ProbeReply.Builder ownReply =
+                ProbeReply.newBuilder().setMasterIndex(node.getMasterIndex()).setLog(node.describeLog());
+        view.list().findMember(node.getMasterIndex()).ifPresent(member -> ownReply.setAddress(member.getAddress()));
+        binding.describeBinding(ownReply);
+        List<ProbeReply> witnessReplies = new ArrayList<>(replies);
         if (MasterExclusion.appliesTo(view) && replies.size() == 1) {
             // The third master may be a member whose full disk keeps it from loading its log.
             probes.stream()
                     .map(Peer.Probe::reply)
                     .filter(ProbeReply::hasStoredLog)
-                    .forEach(reply -> logByIndex.put(reply.getMasterIndex(), reply.getStoredLog()));
+                    .forEach(reply -> witnessReplies.add(
+                            reply.toBuilder().setLog(reply.getStoredLog()).build()));
         }
+        Witnesses witnesses = new Witnesses(ownReply.build(), witnessReplies);
+        boolean hasProbedAllPeers = peers.stream()
+                .allMatch(peer -> node.findProbeSinceStart(peer).isPresent()
+                        || !peer.getProbeError().isEmpty());
+        // The excluded master is the only one that can show a replacement to an image of this master's disk.
+        if (MasterExclusion.appliesTo(view)
+                && hasProbedAllPeers
+                && peers.stream().noneMatch(Peer::hasAddressConflict)) {
+            replies.forEach(reply -> observeExclusion(witnesses, reply, binding));
+        }
+        if (view.voterSets().stream().anyMatch(witnesses::hasSupersededMajority)) {
+            guard.setProblem(SUPERSEDED_PROBLEM);
+            return;
+        }
+        Quorum quorum = view.getQuorum();
+        Map<Integer, LogState> logByIndex = witnesses.getLogByIndex();
         List<LogState> logs = List.copyOf(logByIndex.values());
         Set<Integer> emptyIndexes = Maps.filterValues(logByIndex, log -> log.getLastEntryIndex() < 0)
                 .keySet();
@@ -87,12 +114,22 @@ public final class BoundsFinder {
         } else if (logs.size() == quorum.masterCount()) {
             guard.observeLogs(logs);
         } else if (quorum.allowsPartialRecovery()) {
-            boolean hasProbedAllPeers = peers.stream()
-                    .allMatch(peer -> node.findProbeSinceStart(peer).isPresent()
-                            || !peer.getProbeError().isEmpty());
             partialRecovery
                     .findBounds(view.voterSets(), logByIndex, hasProbedAllPeers, System.nanoTime())
                     .ifPresent(guard::lowerBounds);
+        }
+    }
+
+    private void observeExclusion(Witnesses witnesses, ProbeReply reply, MemberBinding binding) {
+        LogState ownLog = witnesses.getOwnLog();
+        LogState newestLog = RecoveryGuard.isNewer(ownLog, reply.getLog()) ? ownLog : reply.getLog();
+        if (!MasterExclusion.holdsOnly(newestLog, node.getMasterIndex(), reply.getMasterIndex())) {
+            return;
+        }
+        if (witnesses.isCurrentPair(reply, binding)) {
+            guard.observeOnlyOtherMember(reply.getLog(), ownLog);
+        } else if (witnesses.getLogByIndex().size() == 2) {
+            guard.setProblem(EXCLUDED_PROBLEM);
         }
     }
 

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * others form a quorum it leaves elections to them until it has caught up, unless they elect nobody. See journal/master-recovery.md.
  *
  * <p>If the newer of this master's and one peer's log ends in a configuration of only these two, both have been in
- * every quorum since that change, so their states alone give the bounds. docs/design/replication.md has the argument.
+ * every quorum since that change, so their states alone give the bounds, unless {@link Witnesses} suspects a replacement. docs/design/replication.md has the argument.
  *
  * <p>In a cluster of four or five, {@link PartialRecovery} finds the bounds without one of the peers.
  *
@@ -117,6 +117,11 @@ public final class RecoveryGuard {
     /** Takes the state of the only other member of the newer log's configuration, observed after this master started. */
     synchronized void observeOnlyOtherMember(LogState peerLog, LogState ownLog) {
         lowerBounds(computeBounds(List.of(peerLog, ownLog)));
+    }
+
+    /** Sets the reason for which this master has no bounds. */
+    synchronized void setProblem(String newProblem) {
+        problem = newProblem;
     }
 
     public synchronized void observeResponsivePeers(List<LogState> logs) {
@@ -269,7 +274,7 @@ public final class RecoveryGuard {
         return ++abstentionCount <= MAX_ABSTENTION_COUNT;
     }
 
-    private static TermIndex getLastEntry(LogState log) {
+    public static TermIndex getLastEntry(LogState log) {
         return TermIndex.valueOf(log.getLastEntryTerm(), log.getLastEntryIndex());
     }
 }

@@ -56,6 +56,7 @@ class MasterExclusionTest extends ReplicaFixture {
         cluster.stopAll();
         cluster.startMaster(restored, StartMode.JOIN);
         cluster.startMaster(leader, StartMode.JOIN);
+        restartWithTrustedDisk(leader, restored);
         commitRounds(1);
         assertNoCommitIsLost();
 
@@ -63,6 +64,7 @@ class MasterExclusionTest extends ReplicaFixture {
         cluster.stopMaster(leader);
         deleteDirectory(cluster.getDirectory(leader));
         cluster.startMaster(leader, StartMode.JOIN);
+        restartWithTrustedDisk(restored, leader);
         commitRounds(1);
         assertNoCommitIsLost();
 
@@ -238,6 +240,13 @@ class MasterExclusionTest extends ReplicaFixture {
         cluster.healNetwork();
         cluster.waitForRecovery();
         assertNoCommitIsLost();
+    }
+
+    /** A new directory or a copy cannot know that the only other member has not been replaced. */
+    private void restartWithTrustedDisk(int trustedIndex, int waitingIndex) throws IOException {
+        waitForProblem(waitingIndex, "Waiting for the excluded master");
+        cluster.stopMaster(trustedIndex);
+        cluster.startMaster(trustedIndex, StartMode.TRUST_DISK);
     }
 
     /** Returns once the master has installed the leader's snapshot. It receives no entry until the network heals. */

@@ -203,12 +203,13 @@ class RestoredCopyTest extends ReplicaFixture {
         cluster.waitForRecovery();
         commitRounds(1);
         waitForAppliedEntries(1);
+        waitForConfirmedDirectory(1);
         saveDisk(1);
         cluster.stopMaster(2);
         cluster.waitForExclusion(2);
         commitRounds(1);
-        restoreDisk(1);
         cluster.stopAll();
+        restoreImage(1);
 
         joinMasters(0, 1);
 

@@ -1,0 +1,43 @@
+# A replaced master is a lost disk
+
+**Problem.** [Comparing addresses](member-addresses.md) kept a replaced master from those that knew of the replacement. A model then let [one of them forget it](bugs/empty-master-adopts-replaced-list.md), and got two majorities.
+Each earlier fix had asked which addresses a master believes. None had asked whether its witnesses are still members. [replication.md](../docs/design/replication.md#replaced-masters) has the invariant that came of this.
+
+## What cannot be had
+
+B starts empty and hears only from C, whose log excludes A. Either A is down and C is current, or C was replaced while it was paused, and A and C's successor are cut off. B's disk and options, C's memory and all messages are the same.
+So either no master can be replaced during an exclusion, or B must wait for A. The first is the remedy for a cluster without a leader, so B waits.
+
+If B has an image of its block device from before the replacement, it cannot even tell that it has to wait. That is two old disks at once. It is caught only if A answers.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| An empty master refuses a list that contradicts its `--cluster` | Leaves the outdated `--cluster`. Kept in a milder form, since otherwise the master waits with the wrong addresses until it restarts |
+| No start without the third master while it answers with other addresses | Costs almost nothing and passes both scripts, but not a partition. Kept for images |
+| An empty master waits for both others | The first proposal. It misses copies, and masters with intact disks that return to an outdated `--cluster` |
+| Also accept two empty masters beside one whose log has an exclusion | Needs no operator, but both lost masters then keep one view, and later capture an empty third |
+| Commit each move as a version of the list | Tells only those that hear the new list, so the wait is needed anyway |
+| Never return to an address that a member has left | Blocks the correction of a typo, and a move to a former machine |
+| Count a member as lost after its address has changed | A rename of all three, or a typo in two addresses, then needs `--trust-disk` |
+| **Wait for both others, and record the directory of each member** | Chosen. A directory has no aliases, and keeps its id in a move. A wrong record only counts one more lost disk |
+
+The first version compared only the ids, and let no copy start without the excluded master. Five existing tests failed: two old disks at unchanged addresses no longer caught up from the current one, and two moved directories did not start.
+So the address has to differ too, and two copies start together. They then failed if they stopped when only one had caught up, so a directory also records its witnesses.
+
+A record counts only against an older log. Otherwise an old disk would accuse every master that was replaced since it was copied. A copy also presents the id of its original, or a move of all directories to new disks could block a restart.
+
+## One address for two processes
+
+After a change in the DNS, the replaced master gets no calls, but its own still arrive. As a leader it kept the successor from ever catching up, while that one could already vote. The ids tell the two apart: each master works only with the directory that last answered its probe.
+Two gaps remain, both found by reading. A name can lead back to the replaced master. And a request that was admitted just before the switch can take effect just after it.
+
+## Cost
+
+- While one of three masters is excluded and does not answer, an empty master or a single copy no longer starts with the remaining one alone. That takes a restart of the remaining one with `--trust-disk`.
+  A `chown` of the directory makes it a copy too. A damaged log is restored as before.
+- Two masters that restart without a silent third wait for its first probe to fail, at most 2 s after their start. They do not start while it answers with other addresses.
+- A new directory takes part only once its witnesses have probed it, so a link that is cut in one direction can delay it.
+- The file `member`, the probe replies and the Raft requests have more fields, which 0.8.0 ignores. An empty master of 0.8.0 still has the fault.
+- With `--trust-disk`, two masters can be replaced at once. If both return, an empty third with their `--cluster` joins them. Only deleting their directories prevents that.
