@@ -702,6 +702,14 @@ One pool on 400 worker cores took 272.5 s. Its 1515 attempts ran for 7664 s, 100
 Beside the pool, one master and 26 workers solved the twelve nights of [client-path.md](client-path.md#result), one after the other. The listener got the first executable plan after 2.2 to 6.4 s, with a median of 3.5 s.
 Only three were within 3 s, against eight earlier on one quiet machine, which was not measured again. All came from round 1, whose two tasks have 1.0 to 2.5 s of work units each.
 
+## Fourth measurement
+
+The questions:
+
+1. Admission and the scheduler have [one order](first-plans.md) since the third measurement, which has run only in simulation. Is the ordinary midnight slower than with 0.8.0, and where does its time go now?
+2. Do 10,000 nights on 200 workers with 120 s leave at most 5% without a search, and none that needs under 2 worker-seconds, also with a leader's heap of 2 GiB? The simulation has no cold code, no client and no collector.
+3. What do the later changes to the burst, the long tasks and the moves gain at full size, against 0.8.0 on the same machines?
+
 ## What stands in the way of twice the limit
 
 | Figure | Measured | Limit with these tasks | What stands in the way | The measurement | What to try |
