@@ -147,6 +147,28 @@ class FirstResultOrderTest {
         assertThat(cluster.getStatus().jobs()).isEqualTo(jobs);
     }
 
+    /** Each other team has one job at a time, so it has none for a moment between two of them. */
+    @ParameterizedTest
+    @CsvSource({"1, 2", "2, 3", "4, 9"})
+    void aTeamWithOnlyImprovementsTakesTurnsWithMoreTeamsThanSlots(int slotCount, int otherTeamCount) {
+        SimulatedCluster cluster = createCluster(SHORT_TASKS, slotCount);
+        for (int index = 0; index < otherTeamCount; index++) {
+            submitConsecutiveFirstJobs(cluster, "team-" + index, 0);
+        }
+        cluster.advanceTime(Duration.ofSeconds(10));
+
+        JobResult result = cluster.runJob(SHORT_TASKS.createJob("improvement", 1, 5, Duration.ofMinutes(3)));
+
+        assertThat(result.status()).isEqualTo(Status.COMPLETE);
+    }
+
+    private static void submitConsecutiveFirstJobs(SimulatedCluster cluster, String team, int jobIndex) {
+        cluster.submitJob(
+                createFirstJob(SHORT_TASKS, team + "-" + jobIndex, 1, ONE_HOUR).withTeam(team),
+                result -> cluster.scheduleAction(
+                        Duration.ofMillis(10), () -> submitConsecutiveFirstJobs(cluster, team, jobIndex + 1)));
+    }
+
     private static Job createFirstJob(EchoFunction function, String owner, int taskCount, Duration timeLimit) {
         return function.createJob(owner, 1, taskCount, timeLimit).withProgress(OwnerProgress.WITHOUT_RESULT);
     }
