@@ -60,6 +60,43 @@ Seconds of an ordinary midnight, 2,000 nights with 300 s, as p50, p90 and p99:
 | 492, 3 | 0.8, 9.0, 78.8 | 0.8, 9.3, 77.4 |
 | 200, 1 | 0.9, 26.2, 147.3 | 0.9, 26.4, 145.3 |
 
+## On real machines
+
+The 2,000 nights of seed 8401, five times within 10 s, with 120 s. There were three masters and five clients of 8 cores, and 200 pinned one-core workers on 25 machines. Each row is one run.
+`check_run.py` replayed all plans, and none was unsafe, lost or late. A night's need is its worker time in an ordinary midnight.
+
+| Build, leader's heap | Without a search | Of those, needing under 2 s | Exit status 5 for their moves | Proven | Worker-seconds | p50, p90 |
+|---|---|---|---|---|---|---|
+| 0.8.0, 16 GiB, on other nights and machines | 2,574 | 1,037 with a mean of 0.9 s | | | 23,053 | |
+| This order, 16 GiB | 15 | 0 | 373 | 9,294 | 22,041 | 33, 102 s |
+| This order, 2 GiB | 793 | 62 | 376 | 8,627 | 16,166 | 22, 105 s |
+
+The simulation had predicted both the success and the failure. It does not know the nights whose moves were searched, but too briefly for exit status 0.
+The first plans occupy the workers until second 100, so those nights get a few seconds for all their later rounds.
+
+## The memory of a waiting run
+
+We measured the heap that dropping one `RoundLoop` frees, as a multiple of its spec, while it waits for a job.
+
+| Nights | Ratio |
+|---|---|
+| Ten of midnight and of mixed hosts, with 200 to 10,000 VMs, in their first four rounds | 32 to 49 |
+| `.vbp` files of 200 to 10,000 VMs | 26 to 47 |
+| With groups and without current hosts: up to 1,000 VMs, 3,000 and 10,000 | 47 to 52, 56 to 60, 80 to 96 |
+
+A job's inputs are 1 to 7 times the spec, but 90 times in one round of `in-memory-n1000`, so no constant fits the state. A waiting run now counts as twice its job's inputs, plus its spec
+times a ratio that starts at 60 and reaches the 200 of a load at 560 kB. In simulation, with seed 2, these nights get no plan:
+
+| Ratio | 1 GiB | 2 GiB | 16 GiB |
+|---|---|---|---|
+| 200, before | | 732 (187) | 117 (0) |
+| 100, which covers every measured night | 758 (202) | 92 (0) | 135 (0) |
+| 60, which is too low for large nights with groups | 112 (0) | 80 (0) | 130 (0) |
+| **From 60 to 200** | 284 (37) | 78 (0) | 129 (0) |
+
+The last three rows also have the [limit on loaded improvements](bugs/improvements-exceed-the-run-limit.md). Dropping the decoded problem of a waiting run would free nearly all of its memory. We did not build that, because
+decoding is a tenth of the leader's time in a burst.
+
 ## What failed: ending the queue
 
 A run that returns to the queue needs one more step to be closed. With 2,000 runs and 10 s, that made the last runs 0.2 s late. Closing them 5 ms apart, ahead of any admission,

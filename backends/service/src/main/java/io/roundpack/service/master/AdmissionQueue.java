@@ -11,12 +11,14 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param <T> the driver of a run
  */
 final class AdmissionQueue<T> {
-    /** Improvements that exceed the memory take turns of this many rounds. */
+    /** Improvements that exceed the memory or the limit on runs take turns of this many rounds. */
     private static final int COMMITS_PER_TURN = 4;
     /** Enough jobs to keep the workers of a small cluster busy while their drivers merge and commit. */
     private static final int MIN_RUN_COUNT = 64;
@@ -61,6 +63,9 @@ final class AdmissionQueue<T> {
         final Entry<T> entry;
         JobRank rank;
         long byteCount;
+        /** The jobs that the run has planned since its admission. */
+        int jobCount;
+
         boolean loading = true;
         /** Whether the run counts toward {@link JobRank#OVERDUE_SHARE}. */
         boolean overdue;
@@ -80,6 +85,10 @@ final class AdmissionQueue<T> {
         final NavigableSet<Entry<T>> firstResultsByDueTime =
                 createEntrySet(Comparator.comparing(Entry::rank, JobRank.BY_DUE_TIME));
         final SortedMultiset<JobRank> admittedRanks = TreeMultiset.create();
+        /** The {@link #admittedRanks} of the improvements that are in their first turn. */
+        final SortedMultiset<JobRank> firstTurnRanks = TreeMultiset.create();
+        /** The admitted drivers whose present jobs are improvements, less those that {@link #takeBlockedImprovements} has returned. */
+        final Set<T> improvingDrivers = new LinkedHashSet<>();
 
         long byteCount;
         int overdueCount;
@@ -90,13 +99,21 @@ final class AdmissionQueue<T> {
         @Nullable
         Entry<T> findRankedEntry(int workerCount) {
             Entry<T> first = Iterables.getFirst(byRank, null);
-            return first != null
-                            && admittedRanks
-                                            .headMultiset(first.rank(), BoundType.CLOSED)
-                                            .size()
-                                    < MIN_RUN_COUNT + workerCount
-                    ? first
-                    : null;
+            return first != null && countPrecedingRuns(first.rank()) < MIN_RUN_COUNT + workerCount ? first : null;
+        }
+
+        /** An improvement also follows those in their first turn, unless its deadline is before their due time. */
+        private int countPrecedingRuns(JobRank rank) {
+            int count = admittedRanks.headMultiset(rank, BoundType.CLOSED).size();
+            if (rank.lacksResult()) {
+                return count;
+            }
+            JobRank lastRank = new JobRank(
+                    /* lacksResult= */ false, 0, Math.max(rank.dueNanos(), rank.deadlineNanos()), Long.MAX_VALUE);
+            return count
+                    + firstTurnRanks
+                            .subMultiset(rank, BoundType.OPEN, lastRank, BoundType.CLOSED)
+                            .size();
         }
 
         @Nullable
@@ -220,6 +237,23 @@ final class AdmissionQueue<T> {
     }
 
     /**
+     * Returns the admitted drivers of the improvements whose team has more first results than the limit on runs. They would get no slot, so
+     * they must give up their admissions if their jobs have not started. Each job is returned once.
+     */
+    List<T> takeBlockedImprovements(int workerCount) {
+        List<T> drivers = new ArrayList<>();
+        for (Team team : teams.values()) {
+            if (!team.improvingDrivers.isEmpty()
+                    && !team.firstResultsByDueTime.isEmpty()
+                    && team.findRankedEntry(workerCount) == null) {
+                drivers.addAll(team.improvingDrivers);
+                team.improvingDrivers.clear();
+            }
+        }
+        return drivers;
+    }
+
+    /**
      * Returns the admitted drivers of the worst ranks whose memory is needed by queued runs that outrank them. They must give it
      * up if their jobs have not started. Each job is returned once.
      */
@@ -271,6 +305,7 @@ final class AdmissionQueue<T> {
         if (admission != null) {
             countAdmission(admission, -1);
             admission.rank = rank;
+            admission.jobCount++;
             admission.byteCount = driverByteCount;
             admission.loading = false;
             admission.overdue &= rank.lacksResult();
@@ -368,6 +403,14 @@ final class AdmissionQueue<T> {
         byteCount += signedByteCount;
         team.byteCount += signedByteCount;
         team.admittedRanks.setCount(admission.rank, team.admittedRanks.count(admission.rank) + sign);
+        if (!admission.rank.lacksResult() && admission.jobCount <= COMMITS_PER_TURN) {
+            team.firstTurnRanks.setCount(admission.rank, team.firstTurnRanks.count(admission.rank) + sign);
+        }
+        if (sign < 0) {
+            team.improvingDrivers.remove(admission.entry.driver());
+        } else if (!admission.rank.lacksResult() && !admission.loading) {
+            team.improvingDrivers.add(admission.entry.driver());
+        }
         smallRunByteCount += isSmallRun(admission.entry.rank(), admission.byteCount) ? signedByteCount : 0;
         team.overdueCount += admission.overdue ? sign : 0;
         team.overdueByteCount += admission.overdue ? signedByteCount : 0;

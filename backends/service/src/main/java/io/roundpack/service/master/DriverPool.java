@@ -178,6 +178,8 @@ final class DriverPool {
                                 context.ticker().read())
                         .forEach(HostedDriver::startDriver);
             }
+            queue.takeBlockedImprovements(context.host().getWorkerCount())
+                    .forEach(driver -> context.host().withdrawJob(driver.getRunId()));
         }
     }
 }

@@ -48,8 +48,14 @@ import org.slf4j.MDC;
  */
 final class HostedDriver implements HeapAccounts.Driver {
     private static final Logger LOGGER = LoggerFactory.getLogger(HostedDriver.class);
-    /** The decoded problem, the verifier's copy of it and a round's state. See journal/admission.md. */
+    /** What a load may need for the problem, its decoding and a state of unknown size. See journal/admission.md. */
     static final int HEAP_BYTES_PER_SPEC_BYTE = 200;
+    /** The decoded problem of a small run and the verifier's copy of it. See journal/first-plans.md. */
+    static final int RETAINED_BYTES_PER_SPEC_BYTE = 60;
+    /** The tables of groups grow faster than the spec, so that ratio rises by 1 for this many bytes. */
+    private static final int SPEC_BYTES_PER_RATIO_INCREMENT = 4000;
+    /** A job's inputs hold the round's state, which the driver has too. */
+    private static final int RETAINED_BYTES_PER_INPUT_BYTE = 2;
     /** The copies of a definition between its pack and its spec. */
     private static final int HEAP_BYTES_PER_DEFINITION_BYTE = 4;
     /** Estimates the budgets of a first round. See journal/first-plans.md. */
@@ -154,7 +160,7 @@ final class HostedDriver implements HeapAccounts.Driver {
         return commitCount;
     }
 
-    /** Returns the memory that the driver needs, or zero if an earlier release stored the run and its spec is unread. */
+    /** Returns the memory that a load needs, or zero if an earlier release stored the run and its spec is unread. */
     long getByteCount() {
         return Math.max(
                 (long) HEAP_BYTES_PER_SPEC_BYTE * specBytes,
@@ -425,8 +431,19 @@ final class HostedDriver implements HeapAccounts.Driver {
                 .withTeam(getTeam())
                 .withProgress(plannedJob.progress().withWaitTime(Duration.ofNanos(nowNanos - waitStartNanos)));
         jobRank = JobRank.forJob(job, nowNanos);
-        pool.recordStep(this, getByteCount());
+        pool.recordStep(this, estimateRetainedBytes(job));
         return pool.shouldYield(this) ? null : context.host().submitJob(job);
+    }
+
+    /** Returns the memory that the run holds while it waits for {@code job}. */
+    private long estimateRetainedBytes(Job job) {
+        long inputBytes = job.sharedInputs().stream()
+                        .mapToLong(blob -> blob.content().size())
+                        .sum()
+                + job.tasks().stream().mapToLong(task -> task.input().size()).sum();
+        long ratio = Math.min(
+                HEAP_BYTES_PER_SPEC_BYTE, RETAINED_BYTES_PER_SPEC_BYTE + specBytes / SPEC_BYTES_PER_RATIO_INCREMENT);
+        return ratio * specBytes + RETAINED_BYTES_PER_INPUT_BYTE * inputBytes;
     }
 
     private void continueAfter(CompletableFuture<?> result, Step step) {

@@ -9,15 +9,15 @@ import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A tenth of 10,000 nights on 200 workers. With a leader's heap of 1 GiB, the memory limits the admission too. */
+/** A tenth of 10,000 nights on 200 workers. With the smaller heaps of the leader, down to a tenth of 2 GiB, the memory limits the admission too. */
 class MidnightSimulationTest {
     private static final int NIGHT_COUNT = 1000;
 
     @ParameterizedTest
-    @CsvSource({"16, 1", "1, 2"})
-    void anOverloadLeavesOnlyAFewCostlyNightsWithoutAPlan(long heapGibibytes, long seed) throws IOException {
+    @CsvSource({"16384, 1", "1024, 2", "205, 3"})
+    void anOverloadLeavesOnlyAFewCostlyNightsWithoutAPlan(long heapMebibytes, long seed) throws IOException {
         List<NightOutcome> outcomes =
-                new MidnightSimulation(NIGHT_COUNT, 20, Duration.ofSeconds(120), heapGibibytes << 30, seed).runNights();
+                new MidnightSimulation(NIGHT_COUNT, 20, Duration.ofSeconds(120), heapMebibytes << 20, seed).runNights();
 
         assertThat(outcomes)
                 .hasSize(NIGHT_COUNT)

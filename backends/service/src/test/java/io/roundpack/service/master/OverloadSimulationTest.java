@@ -80,11 +80,7 @@ class OverloadSimulationTest {
             assertThat(run.closeReason).isEqualTo(new CloseReason(StopReason.MAX_ROUNDS, ""));
             assertThat(readDigests(run)).hasSize(maxRound + 1).isEqualTo(expectedDigests);
         }
-        assertThat(leader.peakFirstResultJobCount)
-                .as("jobs for first plans at once")
-                .isLessThan(100);
-        // The last first plans continue as improvements, beside the queued improvements that precede them.
-        assertThat(leader.peakJobCount).as("jobs at once").isLessThan(maxRound * 100);
+        assertThat(leader.peakJobCount).as("jobs at once").isLessThan(100);
         // A run is queued once for its first plan, and once for its improvements.
         assertThat(leader.driverStartCount).as("driver starts").isLessThan(maxRound * runCount + 300);
     }
@@ -243,7 +239,7 @@ class OverloadSimulationTest {
     void aBacklogLoadsOnlyTheRunsThatFitTheMemory() {
         int admittedCount = 3;
         int specBytes = createDefinition("", SHORT_BUDGET).getSpec().getSerializedSize();
-        startCluster((long) admittedCount * HostedDriver.HEAP_BYTES_PER_SPEC_BYTE * specBytes, 1);
+        startCluster((long) admittedCount * HostedDriver.RETAINED_BYTES_PER_SPEC_BYTE * specBytes, 1);
         for (int index = 0; index < 100; index++) {
             submitFirstRound("run-" + index, DEADLINE);
         }
@@ -296,7 +292,7 @@ class OverloadSimulationTest {
     void aCheaperRunTakesTheMemoryOfOneWhoseJobHasNotStarted() {
         int specBytes = createDefinition("", LONG_BUDGET).getSpec().getSerializedSize();
         int admittedCount = WORKER_COUNT + 4;
-        startCluster((long) admittedCount * HostedDriver.HEAP_BYTES_PER_SPEC_BYTE * specBytes, 1);
+        startCluster((long) admittedCount * HostedDriver.RETAINED_BYTES_PER_SPEC_BYTE * specBytes, 1);
         for (int index = 0; index < admittedCount; index++) {
             leader.submitRun(createDefinition("long-" + index, LONG_BUDGET), 1, DEADLINE);
         }

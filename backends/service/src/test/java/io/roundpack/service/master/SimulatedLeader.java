@@ -15,7 +15,6 @@ import io.roundpack.store.RunStore;
 import io.roundpack.store.replicated.catalog.RunInfo;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,8 +51,6 @@ final class SimulatedLeader implements DriverHost, AutoCloseable {
     final Map<String, StoredRun> runs = new LinkedHashMap<>();
     int driverStartCount;
     int peakJobCount;
-    /** As {@link #peakJobCount}, of only the jobs for first results. */
-    int peakFirstResultJobCount;
     /** The probability that a step of a commit fails, or that a run cannot be opened or closed. */
     double storageFailureRate;
 
@@ -61,7 +58,6 @@ final class SimulatedLeader implements DriverHost, AutoCloseable {
     private final DriverContext context;
     private final long driverHeapBytes;
     private final Random random;
-    private final List<CompletableFuture<JobResult>> firstResultJobs = new ArrayList<>();
     private DriverPool pool;
     private boolean leading = true;
     private long coreFreeNanos;
@@ -172,11 +168,6 @@ final class SimulatedLeader implements DriverHost, AutoCloseable {
     public CompletableFuture<JobResult> submitJob(Job job) {
         peakJobCount = Math.max(peakJobCount, cluster.getStatus().jobs().size());
         CompletableFuture<JobResult> result = new CompletableFuture<>();
-        if (job.progress().lacksResult()) {
-            firstResultJobs.removeIf(CompletableFuture::isDone);
-            peakFirstResultJobCount = Math.max(peakFirstResultJobCount, firstResultJobs.size());
-            firstResultJobs.add(result);
-        }
         cluster.submitJob(job, result::complete);
         var unused = result.exceptionally(cancellation -> {
             cluster.cancelJobs(job.owner());
