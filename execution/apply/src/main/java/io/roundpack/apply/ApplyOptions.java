@@ -22,6 +22,9 @@ public final class ApplyOptions {
     Duration replanDeadline = Duration.ofMinutes(1);
     int maxReplanCount = 10;
     Duration pollInterval = Duration.ofSeconds(1);
+    /** Each running action of a cluster takes a thread, and often a process. */
+    int maxActiveClusterCount = 128;
+
     Path lockDirectory = HomeDirectory.getPath().resolve("platforms");
     Consumer<SolveOptions> replanOverride = options -> {};
     Supplier<Scheduler> schedulerFactory = () -> new ThreadScheduler(InstantSource.system());

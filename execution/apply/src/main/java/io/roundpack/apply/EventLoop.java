@@ -8,11 +8,14 @@ import io.roundpack.model.BadInputException;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 
 /**
@@ -31,6 +34,10 @@ final class EventLoop {
     }
 
     private final List<HostClusterExecution> clusters;
+    /** Those that have not started, because {@link #maxActiveCount} others are executing. */
+    private final Set<HostClusterExecution> queuedClusters;
+
+    private final int maxActiveCount;
     private final Platform platform;
     private final Replanner replanner;
     private final OptionalInt maxMoves;
@@ -45,6 +52,7 @@ final class EventLoop {
     /** How many further moves may start on the last inventory, and until when. */
     private int reuseCount;
 
+    private boolean hasReadInventory;
     private Instant reuseEnd = Instant.MIN;
     /** That of the last inventory. */
     private InventoryAge.Validity validity = new InventoryAge.Validity(Instant.MAX, Instant.MIN);
@@ -58,6 +66,8 @@ final class EventLoop {
             ApplyOptions options,
             Scheduler scheduler) {
         this.clusters = clusters;
+        queuedClusters = new LinkedHashSet<>(clusters);
+        maxActiveCount = options.maxActiveClusterCount;
         this.platform = platform;
         this.replanner = replanner;
         this.maxMoves = maxMoves;
@@ -124,19 +134,23 @@ final class EventLoop {
     }
 
     private void advanceClusters(ApplyListener listener) throws InterruptedException {
-        List<HostClusterExecution> activeClusters =
-                clusters.stream().filter(HostClusterExecution::needsInventory).toList();
+        listStartableClusters().forEach(queuedClusters::remove);
+        List<HostClusterExecution> activeClusters = clusters.stream()
+                .filter(cluster -> cluster.needsInventory() && !queuedClusters.contains(cluster))
+                .toList();
         if (!activeClusters.isEmpty()) {
             reuseCount = 0;
             try {
                 Platform.Inventory inventory = readFreshInventory();
+                hasReadInventory = true;
+                inventoryFailureCounts.keySet().removeAll(queuedClusters);
                 Instant time = validity.start();
                 for (HostClusterExecution cluster : activeClusters) {
                     try {
                         cluster.advance(inventory, time, isCancelled());
                         inventoryFailureCounts.remove(cluster);
                     } catch (BadInputException e) {
-                        recordFailure(List.of(cluster), e, listener);
+                        recordFailure(List.of(cluster), e, /* isDueToSetup= */ true, listener);
                     }
                 }
                 if (inventoryFailureCounts.isEmpty()) {
@@ -148,10 +162,34 @@ final class EventLoop {
                     reuseEnd = now.plus(Duration.between(time, now));
                 }
             } catch (IOException | BadInputException e) {
-                recordFailure(activeClusters, e, listener);
+                recordFailure(
+                        hasReadInventory
+                                ? activeClusters
+                                : clusters.stream()
+                                        .filter(HostClusterExecution::needsInventory)
+                                        .toList(),
+                        e,
+                        e instanceof BadInputException && !hasReadInventory,
+                        listener);
             }
         }
         clusters.forEach(HostClusterExecution::advanceWithoutInventory);
+    }
+
+    /** Returns the queued clusters for which there is room, and those that must not wait. */
+    private List<HostClusterExecution> listStartableClusters() {
+        queuedClusters.removeIf(cluster -> cluster.getPhase() == Phase.ENDED);
+        long activeCount = clusters.stream()
+                        .filter(cluster -> cluster.getPhase() != Phase.ENDED)
+                        .count()
+                - queuedClusters.size();
+        List<HostClusterExecution> startable = new ArrayList<>();
+        for (HostClusterExecution cluster : queuedClusters) {
+            if (activeCount + startable.size() < maxActiveCount || isCancelled() || !cluster.mayStartLater()) {
+                startable.add(cluster);
+            }
+        }
+        return startable;
     }
 
     private Platform.Inventory readFreshInventory() throws IOException, InterruptedException {
@@ -168,14 +206,16 @@ final class EventLoop {
     }
 
     /** A refusal of the first inventory is due to the setup. A later one may be due to a state that passes. */
-    private void recordFailure(List<HostClusterExecution> failedClusters, Exception failure, ApplyListener listener) {
+    private void recordFailure(
+            List<HostClusterExecution> failedClusters,
+            Exception failure,
+            boolean isDueToSetup,
+            ApplyListener listener) {
         String message = String.valueOf(failure.getMessage());
         boolean isRepeated = false;
         for (HostClusterExecution cluster : failedClusters) {
             int failureCount = inventoryFailureCounts.merge(cluster, 1, Integer::sum);
-            if (failureCount >= MAX_INVENTORY_ATTEMPTS
-                    || isCancelled()
-                    || (failure instanceof BadInputException && !cluster.hasBegun())) {
+            if (failureCount >= MAX_INVENTORY_ATTEMPTS || isCancelled() || (isDueToSetup && !cluster.hasBegun())) {
                 inventoryFailureCounts.remove(cluster);
                 cluster.abandonInventory(message);
             } else {
@@ -268,7 +308,7 @@ final class EventLoop {
             var unused = cancellation.await(pollInterval.toNanos() << failureCount, NANOSECONDS);
         }
         runMessages(
-                failureCount > 0
+                failureCount > 0 || !listStartableClusters().isEmpty()
                         ? Optional.of(Duration.ZERO)
                         : clusters.stream().anyMatch(HostClusterExecution::needsPolling)
                                 ? Optional.of(pollInterval)

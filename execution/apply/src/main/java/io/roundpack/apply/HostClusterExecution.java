@@ -3,6 +3,7 @@ package io.roundpack.apply;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Sets;
 import io.roundpack.apply.ApplyEvent.Kind;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Takes one cluster from its plan to its end. It decides and records, and leaves all calls and waits to the {@link EventLoop}. */
@@ -40,6 +42,9 @@ final class HostClusterExecution {
     private static final Duration REPAIR_TIMEOUT = Duration.ofMinutes(15);
     /** How long the effect of an action without a known end is awaited. With the default poll interval, five minutes. */
     private static final int EVIDENCE_POLL_COUNT = 300;
+
+    /** A cluster waits for others only while its window holds its estimated duration this many times. */
+    private static final int WINDOW_MARGIN_FACTOR = 2;
 
     enum Phase {
         EXECUTING,
@@ -68,6 +73,7 @@ final class HostClusterExecution {
 
     private final PlanGoals goals;
     private final boolean startsAfterWindow;
+    private final Supplier<Duration> plannedDuration;
 
     private Plan plan;
     private MoveQueue queue;
@@ -90,6 +96,8 @@ final class HostClusterExecution {
         this.context = context;
         plan = bound.result().plan();
         name = getClusterName(bound);
+        plannedDuration = Suppliers.memoize(
+                () -> bound.result().plan().getSchedule(getLimits().schedule()).getDuration());
         merger = new InventoryMerger(plan, context.usesIds);
         queue = createQueue(plan);
         goals = new PlanGoals(
@@ -204,6 +212,15 @@ final class HostClusterExecution {
 
     boolean needsInventory() {
         return (phase == Phase.EXECUTING || phase == Phase.NEEDS_PLAN) && inventoryFailure == null;
+    }
+
+    /** Returns whether it may wait for other clusters: it has left no host or action half done, and its window has room for that. */
+    boolean mayStartLater() {
+        return attempts.isEmpty()
+                && history.hostsToEnable.isEmpty()
+                && getRemainingTime()
+                        .filter(time -> time.compareTo(plannedDuration.get().multipliedBy(WINDOW_MARGIN_FACTOR)) <= 0)
+                        .isEmpty();
     }
 
     boolean hasBegun() {
