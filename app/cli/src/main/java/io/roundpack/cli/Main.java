@@ -150,6 +150,10 @@ public final class Main {
                     "error: " + failure.getMessage() + " (" + failure.getClass().getSimpleName() + ")");
         } else if (failure instanceof IOException || failure instanceof BadInputException) {
             errors.println("error: " + failure.getMessage());
+        } else if (Throwables.getRootCause(failure) instanceof OutOfMemoryError cause
+                && String.valueOf(cause.getMessage()).contains("native thread")) {
+            errors.println("error: The command could not start a thread (" + cause.getMessage()
+                    + "). Raise the limit on its threads, such as ulimit -u or TasksMax.");
         } else if (Throwables.getRootCause(failure) instanceof OutOfMemoryError cause) {
             long heapMebibytes = Runtime.getRuntime().maxMemory() >> 20;
             errors.println("error: The command ran out of memory (" + cause.getMessage() + ") with a heap limit of "

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
 import com.google.common.io.Closer;
+import io.grpc.Deadline;
 import io.roundpack.deadline.OutputDelay;
 import io.roundpack.deadline.RunDeadlines;
 import io.roundpack.deadline.StagingGroup;
@@ -22,8 +23,11 @@ import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.proto.RunFile;
 import io.roundpack.result.Delivery;
 import io.roundpack.result.ResultBuilder;
+import io.roundpack.service.client.ClusterUnreachableException;
 import io.roundpack.setup.RunFiles;
 import io.roundpack.setup.RunSetup;
+import io.roundpack.site.ClusterQueue;
+import io.roundpack.site.HostClusterTasks;
 import io.roundpack.site.SiteDelivery;
 import io.roundpack.site.SiteDirectory;
 import io.roundpack.verifier.VerificationException;
@@ -41,19 +45,24 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One {@link Run} for each cluster of an input, solved side by side under one deadline. See docs/hosts.md. */
 public final class FleetRun implements Closeable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(FleetRun.class);
+
     // All runs write their results at the same time, and the totals follow. Under limits on the totals, a
     // run may write its result twice. See journal/clusters.md.
     private static final Duration RESERVE = Duration.ofMillis(300);
     private static final Duration RESERVE_PER_CLUSTER = Duration.ofMillis(30);
     private static final int MAX_RESERVE_DIVISOR = 4;
     /** With more, the files of the clusters take most of the output, and the setup has measured those. */
-    private static final int MAX_STAGED_CLUSTER_COUNT = 128;
+    private static final int MAX_STAGED_CLUSTER_COUNT = HostClusterTasks.MAX_THREAD_COUNT;
 
     private final SiteDirectory directory;
     /** In the order of the index once the setup is complete. */
@@ -78,7 +87,7 @@ public final class FleetRun implements Closeable {
         localWorkers = new LocalWorkers(directory.getPath());
     }
 
-    /** Each run may wait for an unreachable cluster, so they all do at once. */
+    /** Each run may wait for an unreachable cluster, so many do at once. */
     private void setUpRuns(SolveOptions options, long startNanos, RunFactory factory) throws IOException {
         List<Path> runDirectories = directory.listRunDirectories();
         SolveOptions runOptions = deriveRunOptions(options, directory.getIndex());
@@ -265,7 +274,8 @@ public final class FleetRun implements Closeable {
                 }
                 delivery.addDirectory(runDirectory);
             };
-            return delivery.collectResults(index -> update.updateResult(runPaths.get(index), owner));
+            return delivery.collectResults(
+                    ClusterQueue.inIndexOrder(directory), index -> update.updateResult(runPaths.get(index), owner));
         }
     }
 
@@ -315,7 +325,7 @@ public final class FleetRun implements Closeable {
     }
 
     /**
-     * Solves all runs at once, as {@link Run#solve} does, and writes the totals. Call it once.
+     * Solves up to 128 runs at once, as {@link Run#solve} does, and writes the totals. Call it once.
      *
      * @param listeners returns the listener for a cluster's name
      * @throws IOException if a run has no result. The others have theirs by then.
@@ -326,6 +336,11 @@ public final class FleetRun implements Closeable {
 
     FleetResult solve(Function<String, ProgressListener> listeners, OutputDelay outputDelay)
             throws IOException, InterruptedException {
+        return solve(listeners, outputDelay, HostClusterTasks.MAX_THREAD_COUNT);
+    }
+
+    FleetResult solve(Function<String, ProgressListener> listeners, OutputDelay outputDelay, int maxActiveCount)
+            throws IOException, InterruptedException {
         List<ProgressListener> clusterListeners =
                 directory.getIndex().clusterNames().stream().map(listeners).toList();
         SiteDelivery delivery = new SiteDelivery(directory);
@@ -334,9 +349,20 @@ public final class FleetRun implements Closeable {
                 (cluster, failure) -> new ListenerQueue(clusterListeners.get(cluster), failure::addSuppressed)
                         .onWarning("Only the other clusters continue. " + failure.getMessage()));
         try (StagingGroup group = delivery.createStagingGroup()) {
-            FleetResult fleet = delivery.collectResults(cluster -> getRun(cluster)
-                    .produceResult(
-                            clusterListeners.get(cluster), outputDelay, delivery.getResultFiles(cluster), group));
+            ClusterQueue queue = new ClusterQueue(
+                    clusterListeners.size(), this::countVms, maxActiveCount, Deadline.getSystemTicker());
+            if (queue.hasSeveralBatches()) {
+                submitClusterRuns(outputDelay);
+            }
+            FleetResult fleet = delivery.collectResults(queue, cluster -> {
+                Run run = getRun(cluster);
+                // A cluster searches the queued runs too, so none needs to yield.
+                if (run.getSetup().client() == null) {
+                    run.limitCutoff(queue.createCutoffLimit());
+                }
+                return run.produceResult(
+                        clusterListeners.get(cluster), outputDelay, delivery.getResultFiles(cluster), group);
+            });
             return new FleetResult(
                     runForEachCluster(directory, cluster -> {
                         Run run = getRun(cluster);
@@ -352,7 +378,30 @@ public final class FleetRun implements Closeable {
         }
     }
 
-    private OutputDelay createOutputDelay() {
+    private int countVms(int cluster) {
+        Run run = runs.get(cluster);
+        return run == null ? 0 : run.getSetup().workload().getVms().size();
+    }
+
+    /** Starts the searches that need no thread of this process. After an outage, each remaining run submits itself when it leaves the queue. */
+    private void submitClusterRuns(OutputDelay outputDelay) throws IOException {
+        AtomicBoolean hasOutage = new AtomicBoolean();
+        runForEachCluster(directory, cluster -> {
+            Run run = runs.get(cluster);
+            try {
+                if (run != null && run.getSetup().client() != null && !run.isStopRequested() && !hasOutage.get()) {
+                    run.submitRun(outputDelay);
+                }
+            } catch (ClusterUnreachableException e) {
+                hasOutage.set(true);
+            } catch (IOException | BadInputException e) {
+                LOGGER.debug("The execution of cluster {} repeats its submission, and reports the failure", cluster, e);
+            }
+            return cluster;
+        });
+    }
+
+    OutputDelay createOutputDelay() {
         List<WriteTime> writeTimes =
                 runs.values().stream().map(run -> run.getSetup().writeTime()).toList();
         // Between the steps of one run, the span also has the time in which others formatted their input.

@@ -50,6 +50,7 @@ import java.util.OptionalInt;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -81,6 +82,7 @@ public final class Run implements Closeable {
     private volatile Future<?> executionShutdown = Futures.immediateVoidFuture();
     private @Nullable ListenerQueue listenerQueue;
     private Deadline listenerDeadline;
+    private UnaryOperator<Deadline> cutoffLimit = UnaryOperator.identity();
 
     private Run(RunSetup setup) {
         this.setup = setup;
@@ -176,6 +178,15 @@ public final class Run implements Closeable {
     /** Makes a local backend use {@code workers}, which the caller closes. */
     void shareWorkers(LocalWorkers workers) {
         launcher.shareWorkers(workers);
+    }
+
+    /** Makes {@link #produceResult} abandon its search at the time that {@code limit} returns for its cutoff. */
+    void limitCutoff(UnaryOperator<Deadline> limit) {
+        cutoffLimit = limit;
+    }
+
+    boolean isStopRequested() {
+        return monitor.isStopRequested();
     }
 
     /** Starts a new run on its cluster and returns at once. {@link #fetch} or {@link #open} collects the result. */
@@ -318,7 +329,7 @@ public final class Run implements Closeable {
             listenerDeadline = ClusterExecution.selectCutoff(setup.selectExecutionMode(), deadlines);
             Supplier<Deadline> cutoff = deadlines.result().isExpired()
                     ? () -> listenerDeadline
-                    : () -> finisher.getDeadlines().cutoff();
+                    : () -> cutoffLimit.apply(finisher.getDeadlines().cutoff());
             Stop stop = monitor.runExecution(execution, cutoff, deadlines.outputTime(), hasRound, () -> {
                 reportRounds(queue, finisher);
                 producer.prepareResult();

@@ -95,8 +95,8 @@ public final class SiteDelivery {
     }
 
     /** Runs {@code task} for all clusters, and publishes their results and the totals unless a failure must not replace them. */
-    public FleetResult collectResults(ClusterTask<Delivery> task) throws IOException {
-        List<Delivery> deliveries = runTasks(task);
+    public FleetResult collectResults(ClusterQueue queue, ClusterTask<Delivery> task) throws IOException {
+        List<Delivery> deliveries = runTasks(queue, task);
         List<DeliveredResult> delivered =
                 deliveries.stream().map(Delivery::delivered).toList();
         List<ResultBuilder> builders = createBuilders(delivered);
@@ -134,9 +134,9 @@ public final class SiteDelivery {
         return restoreFailures(site, deliveries, cause -> cause);
     }
 
-    private List<Delivery> runTasks(ClusterTask<Delivery> task) throws IOException {
+    private List<Delivery> runTasks(ClusterQueue queue, ClusterTask<Delivery> task) throws IOException {
         try {
-            return runForEachCluster(directory, cluster -> {
+            return runForEachCluster(directory, queue, cluster -> {
                 Delivery delivery = task.runTask(cluster);
                 finishedResults.put(cluster, delivery.delivered());
                 if (delivery.refutesBound()) {

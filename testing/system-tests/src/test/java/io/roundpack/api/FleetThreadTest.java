@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.roundpack.model.input.WorkloadReader;
-import io.roundpack.system.harness.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,13 +17,13 @@ import org.junit.jupiter.api.io.TempDir;
 
 class FleetThreadTest extends SingleMasterTestBase {
     private static final int CLUSTER_COUNT = 40;
+    private static final int MAX_ACTIVE_COUNT = 8;
 
     FleetThreadTest(@TempDir Path parent) throws IOException {
         super(parent);
     }
 
     @Test
-    @ExpectedFailure("the threads that wait for a run")
     void aRunThatWaitsForWorkersNeedsNoThread() throws Exception {
         Path input = Files.writeString(
                 harness.resolvePath("vms.csv"),
@@ -34,7 +33,8 @@ class FleetThreadTest extends SingleMasterTestBase {
         SolveOptions options = new SolveOptions().setBackend(proxy.getBackend()).setClusterRequired(true);
         long threadCount;
         try (FleetRun fleet = FleetRun.create(WorkloadReader.readFleet(input, HOST), directory, options)) {
-            FutureTask<FleetResult> result = new FutureTask<>(() -> fleet.solve(name -> round -> {}));
+            FutureTask<FleetResult> result = new FutureTask<>(
+                    () -> fleet.solve(name -> round -> {}, fleet.createOutputDelay(), MAX_ACTIVE_COUNT));
             new Thread(result).start();
             await().atMost(Duration.ofMinutes(2)).until(() -> client.listRuns().size() == CLUSTER_COUNT);
             threadCount = Thread.getAllStackTraces().values().stream()

@@ -17,6 +17,7 @@ import io.roundpack.output.Stop;
 import io.roundpack.result.ResultFiles;
 import io.roundpack.service.client.ClusterClient;
 import io.roundpack.service.proto.RunStatus;
+import io.roundpack.site.HostClusterTasks;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -119,9 +120,9 @@ public final class StatusCommand implements Callable<Integer> {
         return errors.isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
     }
 
-    /** Each run may wait for an unreachable cluster, so they all do at once. */
+    /** Each run may wait for an unreachable cluster, so many do at once. */
     private static List<RunState> readStates(List<RunArgument> runs, boolean checksFinalRuns) throws IOException {
-        ExecutorService executor = Executors.newCachedThreadPool();
+        ExecutorService executor = Executors.newFixedThreadPool(HostClusterTasks.MAX_THREAD_COUNT);
         try {
             List<Future<RunState>> futures = runs.stream()
                     .map(run -> executor.submit(() -> {
