@@ -30,7 +30,7 @@ A record counts only against an older log. Otherwise an old disk would accuse ev
 
 ## One address for two processes
 
-After a change in the DNS, the replaced master gets no calls, but its own still arrive. As a leader it kept the successor from ever catching up, while that one could already vote. The ids tell the two apart: each master works only with the directory that last answered its probe.
+After a change in the DNS, the replaced master gets no calls, but its own still arrive. As a leader it keeps the successor from catching up, while that one can already vote. The ids tell the two apart: each master works only with the directory that last answered its probe.
 Two gaps remain, both found by reading. A name can lead back to the replaced master. And a request that was admitted just before the switch can take effect just after it.
 
 ## Cost

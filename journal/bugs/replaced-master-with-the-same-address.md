@@ -4,7 +4,7 @@ Found by a model that read [the comparison of addresses](../member-addresses.md)
 
 ## How it showed
 
-In a test, the name of the leader was changed to lead to an empty master. The leader's calls still reached the others, so it kept leading. Its successor got its bounds and could vote, but received no entry.
+In a test, the name of the leader was changed to lead to an empty master. The successor did not take its place within a minute. By reading, the leader's calls still reach the others, while the successor gets its bounds and can vote.
 
 ## Cause
 

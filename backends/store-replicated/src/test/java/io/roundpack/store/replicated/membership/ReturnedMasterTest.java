@@ -198,7 +198,7 @@ class ReturnedMasterTest extends ReplicaFixture {
 
     private void startClusterWithSpares(int initialMasterCount) throws IOException {
         cluster = new ReplicaCluster(
-                root, initialMasterCount, /* masterCount= */ initialMasterCount + 3, SNAPSHOT_INTERVAL);
+                root, initialMasterCount, /* masterCount= */ initialMasterCount == 3 ? 5 : 8, SNAPSHOT_INTERVAL);
         startMasters();
         cluster.waitForRecovery();
     }
