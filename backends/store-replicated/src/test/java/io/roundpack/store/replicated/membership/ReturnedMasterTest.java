@@ -1,15 +1,19 @@
 package io.roundpack.store.replicated.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.roundpack.store.replicated.ReplicaCluster;
 import io.roundpack.store.replicated.ReplicaFixture;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
 import io.roundpack.store.replicated.proto.StoredMember;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
+import org.awaitility.core.TerminalFailureException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -186,6 +190,49 @@ class ReturnedMasterTest extends ReplicaFixture {
         ReplicaCluster.waitUntil(() -> cluster.getStatus(3).problem().isEmpty());
         commitRounds(1);
         assertNoCommitIsLost();
+    }
+
+    /** A known issue: both disks are old, and nothing that they reach shows it. */
+    @Test
+    void imageOfADiskFormsNoMajorityWithAReplacedMaster() throws IOException {
+        startClusterWithSpares(3);
+        excludeMaster0(2);
+        copyDirectory(cluster.getDirectory(1), root.resolve("backup"));
+        replaceMasters(0, 1, 3);
+        cluster.stopAll();
+        restoreImage(1);
+
+        startWithList(List.of(1, 2), 0, 1, 2);
+
+        expectFailureOfNeverLeader(1, 2);
+    }
+
+    /** A known issue: neither replaced master has seen a replacement. */
+    @Test
+    void twoMastersThatTrustDiskHasReplacedFormNoMajorityWithAnEmptyThird() throws IOException {
+        startClusterWithSpares(3);
+        excludeMaster0(2);
+        cluster.setListedMasters(1, 3, 1, 4);
+        cluster.startMaster(1, StartMode.TRUST_DISK);
+        startWithList(List.of(3, 4), 3, 1, 4);
+        cluster.waitForRecovery();
+        cluster.stopMaster(1);
+        commitRounds(1);
+        deleteDirectory(cluster.getDirectory(1));
+
+        startWithList(List.of(0, 1, 2), 0, 1, 2);
+
+        expectFailureOfNeverLeader(0, 1, 2);
+    }
+
+    private void expectFailureOfNeverLeader(Integer... indexes) {
+        assertThatThrownBy(
+                        () -> await().atMost(Duration.ofMinutes(1))
+                                .during(Duration.ofSeconds(55))
+                                .failFast(() -> !Collections.disjoint(cluster.getLeaders(), List.of(indexes)))
+                                .until(() -> true),
+                        "No second leader was elected: use assertNeverLeader, and remove the row of README.md.")
+                .isInstanceOf(TerminalFailureException.class);
     }
 
     /** The first of {@code indexes} has to report {@code expectedProblem}. */
