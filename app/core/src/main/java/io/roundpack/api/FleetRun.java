@@ -24,6 +24,7 @@ import io.roundpack.output.proto.RunFile;
 import io.roundpack.result.Delivery;
 import io.roundpack.result.ResultBuilder;
 import io.roundpack.service.client.ClusterUnreachableException;
+import io.roundpack.setup.PreparedRun;
 import io.roundpack.setup.RunFiles;
 import io.roundpack.setup.RunSetup;
 import io.roundpack.site.ClusterQueue;
@@ -41,7 +42,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -73,8 +73,8 @@ public final class FleetRun implements Closeable {
 
     private final LocalWorkers localWorkers;
 
-    private interface RunFactory {
-        Optional<Run> createRun(int cluster, Path runDirectory, SolveOptions options) throws IOException;
+    private interface SetupStep {
+        void runStep(int cluster, Path runDirectory, SolveOptions options) throws IOException;
     }
 
     private interface ResultUpdate {
@@ -88,20 +88,42 @@ public final class FleetRun implements Closeable {
     }
 
     /** Each run may wait for an unreachable cluster, so many do at once. */
-    private void setUpRuns(SolveOptions options, long startNanos, RunFactory factory) throws IOException {
+    private void runSetupStep(SolveOptions options, long startNanos, SetupStep step) throws IOException {
         List<Path> runDirectories = directory.listRunDirectories();
         SolveOptions runOptions = deriveRunOptions(options, directory.getIndex());
         runForEachCluster(directory, cluster -> {
-            Optional<Run> run = factory.createRun(
+            step.runStep(
                     cluster,
                     runDirectories.get(cluster),
                     runOptions.copyOptions().setElapsedTime(Duration.ofNanos(System.nanoTime() - startNanos)));
-            if (run.isPresent()) {
-                runs.put(cluster, run.get());
-                run.get().shareWorkers(localWorkers);
-            }
-            return run;
+            return cluster;
         });
+    }
+
+    /** The writes follow all other steps, because their duration forecasts that of the output. */
+    private void createRuns(List<Workload> workloads, SolveOptions options, long startNanos) throws IOException {
+        Map<Integer, PreparedRun> preparedRuns = new ConcurrentHashMap<>();
+        try {
+            runSetupStep(
+                    options,
+                    startNanos,
+                    (cluster, runDirectory, runOptions) -> preparedRuns.put(
+                            cluster,
+                            RunSetup.prepareRun(workloads.get(cluster), runDirectory, runOptions.toSolveSettings())));
+            runForEachCluster(directory, cluster -> {
+                addRun(
+                        cluster,
+                        new Run(requireNonNull(preparedRuns.get(cluster)).createDirectory()));
+                return cluster;
+            });
+        } finally {
+            preparedRuns.values().forEach(PreparedRun::close);
+        }
+    }
+
+    private void addRun(int cluster, Run run) {
+        runs.put(cluster, run);
+        run.shareWorkers(localWorkers);
     }
 
     /**
@@ -132,11 +154,7 @@ public final class FleetRun implements Closeable {
                 options.copyOptions().setDeadline(options.deadline.orElse(SolveOptions.DEFAULT_DEADLINE));
         fleetOptions.submissionId = RunFiles.generateRunId();
         try {
-            fleet.setUpRuns(
-                    fleetOptions,
-                    startNanos,
-                    (cluster, runDirectory, runOptions) ->
-                            Optional.of(Run.create(workloads.get(cluster), runDirectory, runOptions)));
+            fleet.createRuns(workloads, fleetOptions, startNanos);
             fleet.directory.publishIndex();
         } catch (IOException | RuntimeException e) {
             try (SiteDirectory directory = fleet.directory) {
@@ -160,10 +178,10 @@ public final class FleetRun implements Closeable {
             checkMaxGap(options, fleet.directory.readObjectiveUnits());
             SolveOptions resumeOptions = options.copyOptions();
             resumeOptions.keepsReachedLimits = !fleet.directory.hasStopped();
-            fleet.setUpRuns(resumeOptions, startNanos, (cluster, runDirectory, runOptions) -> {
+            fleet.runSetupStep(resumeOptions, startNanos, (cluster, runDirectory, runOptions) -> {
                 try {
                     previousRunFiles.put(cluster, readRunFile(runDirectory));
-                    return Optional.of(Run.open(runDirectory, runOptions));
+                    fleet.addRun(cluster, Run.open(runDirectory, runOptions));
                 } catch (DirectoryBusyException e) {
                     throw e;
                 } catch (IOException e) {
@@ -171,7 +189,6 @@ public final class FleetRun implements Closeable {
                     if (fleet.directory.hidesRefutation(runDirectory)) {
                         fleet.directory.invalidateTotals();
                     }
-                    return Optional.empty();
                 }
             });
             if (fleet.runs.isEmpty()) {

@@ -84,7 +84,7 @@ public final class Run implements Closeable {
     private Deadline listenerDeadline;
     private UnaryOperator<Deadline> cutoffLimit = UnaryOperator.identity();
 
-    private Run(RunSetup setup) {
+    Run(RunSetup setup) {
         this.setup = setup;
         this.directory = setup.directory();
         this.setupDeadlines = setup.createDeadlines();

@@ -75,6 +75,14 @@ public record RunSetup(
     /** Implements {@code Run.create}. */
     public static RunSetup createRun(Workload workload, Path outputDirectory, SolveSettings options)
             throws IOException {
+        try (PreparedRun run = prepareRun(workload, outputDirectory, options)) {
+            return run.createDirectory();
+        }
+    }
+
+    /** Takes the steps of {@link #createRun} that write nothing. */
+    public static PreparedRun prepareRun(Workload workload, Path outputDirectory, SolveSettings options)
+            throws IOException {
         long startNanos = System.nanoTime() - options.elapsedTime().toNanos();
         long startUnixMillis =
                 System.currentTimeMillis() - options.elapsedTime().toMillis();
@@ -122,28 +130,32 @@ public record RunSetup(
                     }
                 }
             }
-            // With the waits for permits, which show the load from the other runs of this process.
-            long writeStartNanos = System.nanoTime() - (runFile == null ? draftNanos : 0);
             NewRun unconfiguredRun = client != null && runFile == null ? newRun : null;
-            runFile = runFile == null ? newRun.configureWithoutLeader(backend) : runFile;
-            try (CpuPermit unused = newRun.acquirePermit()) {
-                List<Long> stepEndNanos = new ArrayList<>();
-                OutputDirectory directory =
-                        OutputDirectory.createRun(outputDirectory, runFile, () -> stepEndNanos.add(System.nanoTime()));
-                stepEndNanos.add(System.nanoTime());
-                return new RunSetup(
-                        workload,
-                        runFile,
-                        backend,
-                        StartMode.CREATE,
-                        startNanos,
-                        startUnixMillis,
-                        connectDeadline,
-                        client,
-                        directory,
-                        new WriteTime(writeStartNanos, stepEndNanos),
-                        unconfiguredRun);
-            }
+            RunFile initialRunFile = runFile == null ? newRun.configureWithoutLeader(backend) : runFile;
+            return new PreparedRun(client, () -> {
+                // With the waits for permits, which show the load from the other runs of this process.
+                long writeStartNanos = client == null
+                        ? draftStartNanos
+                        : System.nanoTime() - (unconfiguredRun == null ? 0 : draftNanos);
+                try (CpuPermit unused = newRun.acquirePermit()) {
+                    List<Long> stepEndNanos = new ArrayList<>();
+                    OutputDirectory directory = OutputDirectory.createRun(
+                            outputDirectory, initialRunFile, () -> stepEndNanos.add(System.nanoTime()));
+                    stepEndNanos.add(System.nanoTime());
+                    return new RunSetup(
+                            workload,
+                            initialRunFile,
+                            backend,
+                            StartMode.CREATE,
+                            startNanos,
+                            startUnixMillis,
+                            connectDeadline,
+                            client,
+                            directory,
+                            new WriteTime(writeStartNanos, stepEndNanos),
+                            unconfiguredRun);
+                }
+            });
         });
     }
 
@@ -273,12 +285,12 @@ public record RunSetup(
                 Duration.ofNanos(System.nanoTime() - startNanos));
     }
 
-    private interface Factory {
-        RunSetup createRun(@Nullable ClusterClient client) throws IOException;
+    private interface Factory<T> {
+        T createRun(@Nullable ClusterClient client) throws IOException;
     }
 
     /** Passes {@code factory} a client if {@code backend} is a cluster, and closes it if no run takes it over. */
-    private static RunSetup createWithClient(Backend backend, Factory factory) throws IOException {
+    private static <T> T createWithClient(Backend backend, Factory<T> factory) throws IOException {
         if (!(backend instanceof Backend.Cluster cluster)) {
             return factory.createRun(null);
         }
