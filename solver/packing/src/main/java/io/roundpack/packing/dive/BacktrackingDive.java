@@ -54,7 +54,7 @@ public final class BacktrackingDive {
             DiveNode parent = path.getFirst();
             double coarseness = computeCoarseness(stepWorkPerType * parent.residual.getTypeCount(), budget);
             DiveNode node = parent.fixBestColumns(FIXED_SHARE * coarseness, true, random)
-                    .solveLp(MAX_STEP_SIZE, (int) Math.round(ITERATION_COUNT / coarseness), 1, random, budget);
+                    .solveCoarseLp(MAX_STEP_SIZE, (int) Math.round(ITERATION_COUNT / coarseness), random, budget);
             int itemCount = node.residual.countItems();
             double optimisticEstimate = node.estimateHostCount()
                     - MIN_ESTIMATE_ERROR * node.getMeanCost()
@@ -78,7 +78,7 @@ public final class BacktrackingDive {
                 path.pop();
             }
             // Otherwise every dive from this node would inherit the same errors of its LP.
-            path.push(path.pop().solveLp(MAX_STEP_SIZE, BACKTRACK_ITERATION_COUNT, 1, random, budget));
+            path.push(path.pop().solveCoarseLp(MAX_STEP_SIZE, BACKTRACK_ITERATION_COUNT, random, budget));
         }
         path.getFirst().completeByFirstFit(path.getFirst().solution.roundColumns(), incumbent);
     }

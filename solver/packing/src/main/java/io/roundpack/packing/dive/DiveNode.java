@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 final class DiveNode {
     private static final int COLUMNS_PER_TYPE = 8;
     private static final int MAX_MOVE_COUNT = 4;
+    private static final int MAX_LONG_WALK_TYPE_COUNT = 500;
+    private static final int SHORT_WALK_ITERATION_FACTOR = 2;
     private static final int COLUMN_COPY_WORK = 300;
     private static final int ROUNDING_WORK_PER_TYPE = 1000;
     /** An estimate up to this far above an integer is taken for that integer. */
@@ -137,16 +139,49 @@ final class DiveNode {
      * @param walkFactor multiplies the length of the pricing walks, and the range of pattern sizes in which it grows
      */
     DiveNode solveLp(double maxStepSize, int iterationCount, int walkFactor, SeededRandom random, WorkBudget budget) {
+        int moveCount = selectMoveCount(walkFactor);
+        return runIterations(
+                maxStepSize / moveCount, moveCount == 1 ? 1 : walkFactor * moveCount, iterationCount, random, budget);
+    }
+
+    /**
+     * As {@link #solveLp} with a {@code walkFactor} of 1, for about the same work. A large node gets more iterations, with walks
+     * of one move: it has good patterns in plenty, and its prices must follow the fixed hosts. See journal/slowest-nights.md.
+     */
+    DiveNode solveCoarseLp(double maxStepSize, int iterationCount, SeededRandom random, WorkBudget budget) {
+        int moveCount = selectMoveCount(1);
+        if (moveCount == 1 || residual.getTypeCount() <= MAX_LONG_WALK_TYPE_COUNT) {
+            return solveLp(maxStepSize, iterationCount, 1, random, budget);
+        }
+        return runIterations(maxStepSize / moveCount, 1, SHORT_WALK_ITERATION_FACTOR * iterationCount, random, budget);
+    }
+
+    /** Solves the master without pricing. An LP that ended on short steps before its prices had settled leaves many items uncovered. */
+    DiveNode solveMaster(double stepSize, int updateCount, SeededRandom random, WorkBudget budget) {
+        ColumnGeneration lp = new ColumnGeneration(residual, solution, stays, random);
+        lp.solveMaster(stepSize, updateCount, budget);
+        return withSolution(lp, budget);
+    }
+
+    /** One move tries all patterns of up to three entries. Larger patterns need longer walks and steadier prices. */
+    private int selectMoveCount(int walkFactor) {
+        return (int) Math.max(1, Math.min(walkFactor * MAX_MOVE_COUNT, 2 * estimatePatternSize() - 5));
+    }
+
+    private DiveNode runIterations(
+            double stepSize, int moveCount, int iterationCount, SeededRandom random, WorkBudget budget) {
         if (residual.getTypeCount() == 0) {
             return this;
         }
         ColumnGeneration lp = new ColumnGeneration(residual, solution, stays, random);
-        // One move tries all patterns of up to three entries. Larger patterns need longer walks and steadier prices.
-        int moveCount = (int) Math.max(1, Math.min(walkFactor * MAX_MOVE_COUNT, 2 * estimatePatternSize() - 5));
         int iteration = 0;
         do {
-            lp.runIteration(maxStepSize / moveCount, moveCount == 1 ? 1 : walkFactor * moveCount, budget);
+            lp.runIteration(stepSize, moveCount, budget);
         } while (++iteration < iterationCount && !budget.isExhausted());
+        return withSolution(lp, budget);
+    }
+
+    private DiveNode withSolution(ColumnGeneration lp, WorkBudget budget) {
         budget.charge((long) COLUMN_COPY_WORK * solution.getColumns().size());
         return withSolution(lp.createSnapshot(COLUMNS_PER_TYPE));
     }

@@ -161,7 +161,10 @@ class RegionSearchTest {
                     2,
                     Faults.NONE);
 
-            improvedCount += rounds.get(2).incumbentObjective() < rounds.get(0).incumbentObjective() ? 1 : 0;
+            improvedCount += rounds.get(rounds.size() - 1).incumbentObjective()
+                            < rounds.get(0).incumbentObjective()
+                    ? 1
+                    : 0;
         }
         assertThat(improvedCount).isGreaterThan(9);
     }
