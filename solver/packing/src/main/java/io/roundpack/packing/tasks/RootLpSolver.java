@@ -5,6 +5,7 @@ import com.google.common.primitives.Doubles;
 import io.roundpack.packing.bound.PriceProver;
 import io.roundpack.packing.bound.Proposal;
 import io.roundpack.packing.bound.RootProver;
+import io.roundpack.packing.dive.BacktrackingDive;
 import io.roundpack.packing.dive.LpRounding;
 import io.roundpack.packing.hints.RootLpRecord;
 import io.roundpack.packing.lp.ColumnGeneration;
@@ -28,6 +29,7 @@ final class RootLpSolver {
 
     private static final double MATURE_STEP_SIZE = 0.02;
     private static final int REPORTED_COLUMNS_PER_TYPE = 2;
+    private static final int DIVE_COLUMNS_PER_TYPE = 6;
 
     /** Each LP of a proof gets this many times the work of the one before. */
     private static final double LP_GROWTH = 1.3;
@@ -71,6 +73,14 @@ final class RootLpSolver {
                 task.incumbent,
                 task.random,
                 budget.createSlice(task.scaleBudget(task.parameters.getRoundingBudget())));
+    }
+
+    /** Dives from the solution if only the placement is missing: {@code bound} is below the incumbent, and the LP promises no higher one. */
+    void diveToBound(int bound, WorkBudget budget) {
+        if (bound < task.incumbent.getHostCount() && lp.getObjective() <= bound) {
+            BacktrackingDive.searchPlacement(
+                    task.root, lp.createSnapshot(DIVE_COLUMNS_PER_TYPE), task.incumbent, task.random, budget);
+        }
     }
 
     /**

@@ -52,6 +52,7 @@ class TaskKindQualityTest {
     @CsvSource(delimiter = '|', textBlock = """
             # kind            | shape        | VMs | rounds | hosts | bound | other disabled kinds
             opening           | CATALOGUE    | 600 | 2      | 82 | 82 |
+            opening           | MEDIUM       | 524 | 1      | 62 | 62 |
             count_prover      | CATALOGUE    | 600 | 3      | 82 | 82 | opening pricing_prover
             outlier_prover    | OUTLIERS     | 300 | 3      | 52 | 52 |
             root_lp           | HEAVY_TAILED | 300 | 2      | 87 | 81 | opening count_prover local_search
@@ -62,7 +63,7 @@ class TaskKindQualityTest {
             packing_tree      | ODD_CYCLES   | 6   | 4      | 4 | 4 |
             local_search      | MEDIUM       | 600 | 2      | 75 | 75 | opening root_lp count_prover
             backtracking_dive | HEAVY_TAILED | 300 | 3      | 86 | 81 | pricing_prover outlier_prover local_search root_lp packing_tree
-            staged_dive       | MEDIUM       | 524 | 5      | 62 | 62 | backtracking_dive local_search pricing_prover count_prover
+            staged_dive       | MEDIUM       | 524 | 6      | 62 | 62 | opening backtracking_dive local_search pricing_prover count_prover
             recombination     | HEAVY_TAILED | 300 | 5      | 86 | 81 | pricing_prover outlier_prover pool_tree local_search backtracking_dive root_lp packing_tree
             """)
     void theKindNarrowsTheGap(
