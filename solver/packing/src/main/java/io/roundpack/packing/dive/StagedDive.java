@@ -13,12 +13,14 @@ public final class StagedDive {
     /** From this many remaining types down, a backtracking dive finishes. */
     public static final int MAX_FINAL_TYPE_COUNT = 500;
 
-    /** The share of the remaining hosts that one stage leaves unfixed. */
-    private static final double CHECKPOINT_RATIO = 0.62;
+    /** The tasks in a row that reach those types. All steps get the same work for each type, so later stages go deeper. */
+    private static final double STAGE_COUNT = 2;
+
+    private static final double FIXED_SHARE = 0.06;
 
     private static final int CHECKPOINT_COLUMNS_PER_TYPE = 3;
-    private static final int STEP_COUNT = 8;
-    private static final double MAX_STEP_SIZE = 0.015;
+    private static final int MAX_ITERATION_COUNT = 1000;
+    private static final double MAX_STEP_SIZE = 0.1;
 
     private StagedDive() {}
 
@@ -39,15 +41,13 @@ public final class StagedDive {
             BacktrackingDive.searchPlacement(node, incumbent, random, budget);
             return DiveCheckpoint.getDefaultInstance();
         }
-        for (int step = 0; step < STEP_COUNT && node.residual.getTypeCount() > 0; step++) {
-            node = node.fixBestColumns(1 - StrictMath.pow(CHECKPOINT_RATIO, 1.0 / STEP_COUNT), true, random)
-                    .solveLp(
-                            MAX_STEP_SIZE,
-                            Integer.MAX_VALUE,
-                            1,
-                            random,
-                            budget.createSlice(budget.getRemaining() / (STEP_COUNT - step)));
-        }
+        double stepWorkPerType = FIXED_SHARE * STAGE_COUNT * budget.getRemaining() / root.getTypeCount();
+        do {
+            node = node.fixBestColumns(FIXED_SHARE, true, random);
+            WorkBudget slice = budget.createSlice((long) (stepWorkPerType * node.residual.getTypeCount()));
+            node = node.solveCoarseLp(MAX_STEP_SIZE, MAX_ITERATION_COUNT, random, slice);
+        } while (node.residual.getTypeCount() > MAX_FINAL_TYPE_COUNT
+                && budget.getRemaining() > stepWorkPerType * node.residual.getTypeCount() / 2);
         node.completeByFirstFit(node.solution.roundColumns(), incumbent);
         if (node.residual.getTypeCount() == 0) {
             return DiveCheckpoint.getDefaultInstance();

@@ -17,7 +17,7 @@ import java.util.List;
 
 /** One dive that all tasks share. Each continues from the same checkpoint, and the merge keeps the lowest estimate. */
 final class StagedDiveTasks implements TaskKind {
-    private static final double MIN_BUDGET = 3;
+    private static final double MIN_BUDGET = 1;
 
     /** The estimate of a checkpoint may be too high by this many hosts, up to 1. */
     private static final double MIN_ESTIMATE_ERROR = 0.04;
