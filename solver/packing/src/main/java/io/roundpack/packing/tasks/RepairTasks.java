@@ -26,6 +26,9 @@ final class RepairTasks implements TaskKind {
 
     private static final double MIN_PART_BUDGET_SHARE = 0.1;
 
+    /** A pass is overdue at this multiple of its estimated work. */
+    private static final double MAX_WORK_RATIO = 8;
+
     @Override
     public String getName() {
         return "repair";
@@ -117,6 +120,10 @@ final class RepairTasks implements TaskKind {
         RepairProgress total = combineProgress(previous, summary.getRepair());
         BoundCertificate repaired =
                 PriceRepair.finishRepair(conclusion.root, proof.getCertificate(), total.getRepaired());
+        if (isOverdue(proof, total, conclusion)) {
+            conclusion.hints.clearProof();
+            return;
+        }
         // A pass that has lost its use stops early. Its patterns are in the root LP, so the next prices are better.
         if ((total.getEndShare() < 1 || total.getRemaindersCount() > 0)
                 && repaired.getBound() > conclusion.state.lowerBound()) {
@@ -127,5 +134,17 @@ final class RepairTasks implements TaskKind {
                 .setCertificate(repaired)
                 .setWork(total.getWork())
                 .setRepairCount(proof.getRepairCount() + 1));
+    }
+
+    /** Returns whether a weak bound's pass, which was to be one short task, is unfinished. Its rest would take one slot for many rounds. */
+    private static boolean isOverdue(RootProof proof, RepairProgress total, Conclusion conclusion) {
+        double reachableBound = Math.min(
+                conclusion.state.incumbent().objective(),
+                conclusion.hints.getRootLp().getObjective());
+        return total.getRemaindersCount() == 1
+                && total.getEndShare() >= 1
+                && proof.getWork() < WorkBudget.UNITS_PER_SECOND
+                && total.getWork() > MAX_WORK_RATIO * proof.getWork()
+                && proof.getCertificate().getBound() < reachableBound;
     }
 }

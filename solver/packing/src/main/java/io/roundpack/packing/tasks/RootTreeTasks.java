@@ -1,5 +1,6 @@
 package io.roundpack.packing.tasks;
 
+import com.google.common.primitives.Doubles;
 import com.google.protobuf.ByteString;
 import io.roundpack.packing.bound.CertificateTrees;
 import io.roundpack.packing.hints.RootProof;
@@ -28,6 +29,11 @@ final class RootTreeTasks implements TaskKind {
     /** A tree that has outlasted its estimate is taken to need this share of its work again. */
     private static final double MIN_REMAINING_SHARE = 0.25;
 
+    /** A tree that its first round has not closed gets at least these slots, and this many times its work so far. */
+    private static final int MIN_OVERDUE_SLOT_COUNT = 8;
+
+    private static final double OVERDUE_WORK_GROWTH = 8;
+
     @Override
     public String getName() {
         return "root_tree";
@@ -42,10 +48,17 @@ final class RootTreeTasks implements TaskKind {
     @Override
     public void planTasks(PlanningContext context, int slotCount, RoundDraft round) {
         RootProof proof = context.hints().getProof();
-        boolean trustsEstimate = proof.getOpenRoundCount() == 0
-                && context.frontier().boundTrees().size() == 1;
-        round.addBoundTreeSlots(
-                trustsEstimate ? (int) Math.min(slotCount, 1 + 2 * proof.getWork() / round.getBudget()) : slotCount);
+        double usefulCount = 1 + 2 * proof.getWork() / round.getBudget();
+        if (context.frontier().boundTrees().size() != 1) {
+            usefulCount = slotCount;
+        } else if (proof.getOpenRoundCount() > 0) {
+            // The rest of a small tree would be split into thousands of tasks of a millisecond each.
+            usefulCount = Doubles.max(
+                    usefulCount,
+                    context.limitSlots(slotCount, MIN_OVERDUE_SLOT_COUNT),
+                    OVERDUE_WORK_GROWTH * proof.getUsedWork() / round.getBudget());
+        }
+        round.addBoundTreeSlots((int) Math.min(slotCount, usefulCount));
     }
 
     @Override

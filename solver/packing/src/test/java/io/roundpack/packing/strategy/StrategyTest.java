@@ -159,6 +159,24 @@ class StrategyTest {
         assertThat(request.countSlots()).isEqualTo(expectedSlotCount);
     }
 
+    @ParameterizedTest
+    @CsvSource({"work: 2e8 used_work: 2e8, 8", "work: 5e9 used_work: 1e10, 80", "work: 1e12 used_work: 1e10, 400"})
+    void rootTreeAfterItsFirstRoundGetsSlotsForItsWork(String proof, int expectedSlotCount) throws IOException {
+        SearchHints hints = TextFormat.parse(
+                "phase: PROOF proof {certificate {bound: 200} open_round_count: 1 %s}".formatted(proof),
+                SearchHints.class);
+        BoundTree tree = new BoundTree(List.of(), 200, ByteString.EMPTY, CountTree.ROOT_CHILDREN);
+
+        RoundRequest request = strategy.planRound(
+                        createState(199),
+                        hints,
+                        new FrontierSummary(1, List.of(tree)),
+                        new RoundLimits(8, 400, 0, WorkBudget.UNITS_PER_SECOND))
+                .orElseThrow();
+
+        assertThat(request.boundTreeSlotCount()).isEqualTo(expectedSlotCount);
+    }
+
     @Test
     void theFirstRoundsAreTheSameOnAnyClusterFromEightSlots() throws IOException {
         String hints = """
