@@ -36,6 +36,9 @@ record Forecast(List<RoundOutcome> outcomes, int cost, int bound, double estimat
     private static final double POOR_PLAN_RATIO = 1.15;
 
     private static final int POOR_PLAN_GAP = 12;
+    private static final double MIN_POOR_PLAN_GAIN_SHARE = 0.025;
+    /** The share of a settled poor plan's gap that a proof must be able to close to get a round of its own. */
+    private static final double MIN_PROVEN_GAP_SHARE = 0.5;
 
     /** In moves: what a proof must be able to add to the bound to get a round, and to join one. */
     private static final int MIN_PROOF_GAIN = 8;
@@ -65,6 +68,9 @@ record Forecast(List<RoundOutcome> outcomes, int cost, int bound, double estimat
      * of what the round before has saved. So the total gain limits the total work.
      */
     long computeSearchWork() {
+        if (isPoorPlanSettled()) {
+            return 0;
+        }
         double limit = Math.max(bound, estimate);
         int auctionRoundCount = estimate > 0 ? 1 : 0;
         double gain = LATER_GAIN_SHARE * (cost - POOR_PLAN_RATIO * limit - (estimate > 0 ? POOR_PLAN_GAP : 0));
@@ -87,11 +93,25 @@ record Forecast(List<RoundOutcome> outcomes, int cost, int bound, double estimat
         return estimate > 0 && cost > POOR_PLAN_RATIO * Math.max(bound, estimate) + POOR_PLAN_GAP;
     }
 
+    /**
+     * Returns whether a poor plan is that of a repack, or hardly better than the opening's. A further round then saves about
+     * a hundredth of the moves, and takes twice as long as any before. See journal/slowest-nights.md.
+     */
+    boolean isPoorPlanSettled() {
+        return isPoorPlan()
+                && outcomes.size() > 1
+                && (outcomes.get(1).getIsRepacked()
+                        || outcomes.get(0).getCost() - cost < MIN_POOR_PLAN_GAIN_SHARE * cost);
+    }
+
     /** @param hasSearch whether the round has other tasks */
     boolean needsProof(boolean hasSearch) {
         double reachableBound = Math.min(cost, provableBound);
         return outcomes.size() < LAST_PROOF_ROUND
                 && bound < FINAL_BOUND_SHARE * reachableBound
-                && reachableBound - bound >= (hasSearch ? MIN_JOINED_PROOF_GAIN : MIN_PROOF_GAIN);
+                && reachableBound - bound >= (hasSearch ? MIN_JOINED_PROOF_GAIN : MIN_PROOF_GAIN)
+                && (hasSearch
+                        || !isPoorPlanSettled()
+                        || reachableBound - bound >= MIN_PROVEN_GAP_SHARE * (cost - bound));
     }
 }

@@ -30,10 +30,11 @@ record MigrationBudget(int itemCount, boolean limitsMoves, boolean hasCosts) {
     private static final int MIN_REGION_ITEM_COUNT = 20_000;
 
     private static final double MAX_REPACKED_PATTERN_SIZE = 12;
-    /** That of the first pass, which later ones double. A repack that succeeds at once uses less than half of it. */
-    private static final long REPACK_WORK_PER_ITEM = 1_250_000;
+    /** That of the first pass has one dive, since other tasks try higher prices. That of a later pass has two longer ones. */
+    private static final long REPACK_WORK_PER_ITEM = 530_000;
 
-    private static final long MIN_REPACK_WORK = 4_500_000_000L;
+    private static final long MIN_REPACK_WORK = 2_000_000_000L;
+    private static final int LATER_REPACK_FACTOR = 3;
     private static final long MAX_INSTANCE_REPAIR_WORK = 4_000_000_000L;
 
     private static final double MAX_LIMIT_GAP_SHARE = 0.003;
@@ -205,8 +206,9 @@ record MigrationBudget(int itemCount, boolean limitsMoves, boolean hasCosts) {
             return MIN_WORK;
         } else if (task.getMethod() == MigrationTask.Method.BOXES || task.getMethod() == MigrationTask.Method.WINDOW) {
             return Longs.constrainToRange(BOX_WORK_PER_ITEM * itemCount, MIN_WORK, MAX_BOX_WORK);
-        } else if (task.getMethod() == MigrationTask.Method.REPACK) {
-            return Math.max(MIN_REPACK_WORK, REPACK_WORK_PER_ITEM * itemCount) * (task.getPartIndex() == 0 ? 1 : 2);
+        } else if (task.getMethod() == MigrationTask.Method.REPACK && usesShards()) {
+            return Math.max(MIN_REPACK_WORK, REPACK_WORK_PER_ITEM * itemCount)
+                    * (task.getPartIndex() == 0 ? 1 : LATER_REPACK_FACTOR);
         } else if (task.getMethod() == MigrationTask.Method.INSTANCE_REPAIR
                 || task.getMethod() == MigrationTask.Method.REDUCTION
                 || task.getMethod() == MigrationTask.Method.OVERLOAD_REPAIR) {

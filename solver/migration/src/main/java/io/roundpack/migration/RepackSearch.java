@@ -28,7 +28,8 @@ record RepackSearch(Findings findings) {
     /** With fewer items on a host, an auction does not improve the placement of the LP. */
     private static final double MIN_AUCTION_PATTERN_SIZE = 5;
 
-    private static final long AUCTION_WORK_PER_ITEM = 400_000;
+    private static final long AUCTION_WORK_PER_ITEM = 150_000;
+    private static final long MIN_AUCTION_WORK = 450_000_000;
     private static final int AUCTION_ATTEMPT = 1;
 
     /**
@@ -52,7 +53,8 @@ record RepackSearch(Findings findings) {
                     model,
                     hostByItem,
                     hostCount,
-                    budget.createSlice(AUCTION_WORK_PER_ITEM * migrationInstance.getItemCount()));
+                    budget.createSlice(
+                            Math.max(MIN_AUCTION_WORK, AUCTION_WORK_PER_ITEM * migrationInstance.getItemCount())));
         }
         offerPlacement(hostByItem, budget);
         return spareCount >= 0 && spareCount <= migrationInstance.getHosts().getHostStep();

@@ -282,7 +282,10 @@ final class ResultMerger {
                 .addOutcomesBuilder()
                 .setCost(PlanGoal.computeMoveCost(selected))
                 .setHostCount(selected.getHostCount())
-                .setBound(bound);
+                .setBound(bound)
+                .setIsRepacked(results.stream()
+                        .anyMatch(result -> result.getTask().getMethod() == MigrationTask.Method.REPACK
+                                && result.getPlansList().contains(selected)));
     }
 
     private void mergeRelaxations(int hostCount) {

@@ -46,6 +46,9 @@ final class TaskSelector {
     private static final List<Float> FIRST_REPACK_PRICES = List.of(400f, 120f, 1200f);
 
     private static final List<Float> LATER_REPACK_PRICES = List.of(6000f, 1500f, 25_000f, 3000f);
+    /** Those for a poor plan of an instance without shards. */
+    private static final List<Float> POOR_PLAN_REPACK_PRICES = List.of(400f, 1000f, 250f, 3000f);
+
     private static final List<Float> REDUCTION_PRICES = List.of(500f, 5000f);
     /** Later rounds reduce a plan that has at most this share more hosts than the first, and this many times fewer moves. */
     private static final double MAX_REDUCED_SHARE = 0.003;
@@ -201,6 +204,7 @@ final class TaskSelector {
         if (round <= LAST_FAILED_AUCTION_ROUND
                 && !migrationBudget.usesShards()
                 && haveAuctionsFailed
+                && !forecast.isPoorPlanSettled()
                 && forecast.cost() - forecast.bound() >= MIN_ROW_GAP) {
             // The estimate may then be far too high.
             searchCount = Math.max(searchCount, MIN_PAYING_TASK_COUNT);
@@ -260,6 +264,17 @@ final class TaskSelector {
             tasks.add(createTask(Method.AUCTION, hostCount).toBuilder()
                     .setPartIndex(index + (haveFailed ? round : 1))
                     .build());
+        }
+        if (isPoor
+                && round == 2
+                && hostCount == minHostCount
+                && migrationBudget.suitsPatternLp(hostCount
+                        / migrationInstance.getInstance().getHostSupply().getMeanCost())) {
+            POOR_PLAN_REPACK_PRICES.stream()
+                    .limit(searchCount)
+                    .forEach(price -> tasks.add(createTask(Method.REPACK, hostCount).toBuilder()
+                            .setMaxHostPrice(price)
+                            .build()));
         }
         if (haveFailed || isPoor || (round > 2 && !migrationBudget.usesRelaxation())) {
             // These keep the tight patterns of the best plan, which an auction from the current placement rarely finds.

@@ -61,6 +61,22 @@ class ForecastTest {
     }
 
     @Test
+    void poorPlanGetsNoFurtherRoundAfterARepackOrASmallGain() {
+        MigrationState.Builder state = MigrationState.newBuilder();
+        state.getRelaxationBuilder().setEstimate(250).addPrices(1);
+        state.addOutcomesBuilder().setCost(900).setBound(130);
+        state.addOutcomesBuilder().setCost(700).setBound(130).setIsRepacked(true);
+        Forecast repacked = new Forecast(state.build(), 3, 700, 130);
+
+        assertThat(repacked.computeSearchWork()).isZero();
+        assertThat(repacked.needsProof(false)).isFalse();
+        assertThat(createForecast(3, 250, 900, 130, 890, 130).computeSearchWork())
+                .isZero();
+        assertThat(createForecast(3, 250, 900, 130, 700, 130).computeSearchWork())
+                .isPositive();
+    }
+
+    @Test
     void instanceWithoutPricesStopsAfterOneRoundWithoutAGain() {
         assertThat(createForecast(2, 0, 200, 50).computeSearchWork()).isPositive();
         assertThat(createForecast(3, 0, 200, 50, 200, 50).computeSearchWork()).isZero();

@@ -20,9 +20,10 @@ import java.util.List;
 public final class Repacker {
     /** The shard of all items gets this share of the budget, so that a failure leaves enough for a second one. */
     private static final double WHOLE_SHARE = 0.4;
-    /** A short budget has only one such shard, with up to this share. */
+    /** A short budget has only one such shard, with up to this share and this work. */
     private static final double MAX_WHOLE_SHARE = 0.9;
 
+    private static final long WHOLE_WORK_PER_ITEM = 360_000;
     private static final long WORK_PER_ITEM = 500_000;
     private static final long MIN_WORK_PER_ITEM = 200_000;
 
@@ -61,7 +62,7 @@ public final class Repacker {
         int itemCount = instance.getItemCount();
         long work = (long) Math.max(
                 WHOLE_SHARE * budget.getRemaining(),
-                Math.min((double) WORK_PER_ITEM * itemCount, MAX_WHOLE_SHARE * budget.getRemaining()));
+                Math.min((double) WHOLE_WORK_PER_ITEM * itemCount, MAX_WHOLE_SHARE * budget.getRemaining()));
         List<PricedHost> hosts =
                 CurrentPlacement.repairHosts(record, RootTypes.separateOrigins(instance, record.getCurrentHostsList()));
         double hostPrice = firstHostPrice;
@@ -70,7 +71,7 @@ public final class Repacker {
             hosts = collectWaste(hosts, objective, hostPrice, budget);
             hostPrice *= PRICE_GROWTH;
         } while (computeObjective(hosts) > objective
-                && budget.getRemaining() >= Math.max(work / 2, MIN_WORK_PER_ITEM * itemCount));
+                && budget.getRemaining() >= Math.max(work, MIN_WORK_PER_ITEM * itemCount));
         return toPlacement(hosts);
     }
 
