@@ -82,11 +82,27 @@ record AnnealingSearch(Findings findings) {
         int[][] parts = BlockSearch.partitionHosts(
                 findings.migrationInstance, start, task.getPartCount(), new SeededRandom(task.getRound()));
         annealHosts(hostByItem, parts[task.getPartIndex()], task.getHostCounts(0), budget);
+        reportChanges(start, hostByItem, result);
+    }
+
+    /** Adds the items whose hosts differ between {@code start} and {@code hostByItem} to {@code result}. */
+    static void reportChanges(int[] start, int[] hostByItem, MigrationResult.Builder result) {
         for (int item = 0; item < start.length; item++) {
             if (hostByItem[item] != start[item]) {
                 result.addChangedItems(item).addChangedHosts(hostByItem[item]);
             }
         }
+    }
+
+    /** Offers the best plan on the host count of the disjoint {@code parts}, at least one, with their changes. */
+    void joinChanges(List<MigrationResult> parts, WorkBudget budget) {
+        int[] hostByItem = findings.findPlacement(parts.get(0).getTask().getHostCounts(0));
+        for (MigrationResult part : parts) {
+            for (int index = 0; index < part.getChangedItemsCount(); index++) {
+                hostByItem[part.getChangedItems(index)] = part.getChangedHosts(index);
+            }
+        }
+        findings.offerPlacement(hostByItem, budget);
     }
 
     private void annealHosts(int[] hostByItem, int[] hosts, int hostCount, WorkBudget budget) {

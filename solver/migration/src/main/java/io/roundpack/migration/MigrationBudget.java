@@ -37,6 +37,12 @@ record MigrationBudget(int itemCount, boolean limitsMoves, boolean hasCosts) {
     private static final int LATER_REPACK_FACTOR = 3;
     private static final long MAX_INSTANCE_REPAIR_WORK = 4_000_000_000L;
 
+    /** For the incumbent, and for a plan. */
+    private static final long EXCHANGE_WORK_PER_ITEM = 400_000;
+
+    private static final long EXCHANGE_WORK_PER_MOVE = 1_500_000;
+    private static final long MAX_EXCHANGE_WORK = 6_000_000_000L;
+
     private static final double MAX_LIMIT_GAP_SHARE = 0.003;
     private static final long BOX_WORK_PER_ITEM = 200_000;
     private static final long MAX_BOX_WORK = 2_000_000_000;
@@ -201,9 +207,9 @@ record MigrationBudget(int itemCount, boolean limitsMoves, boolean hasCosts) {
         if (task.getMethod() == MigrationTask.Method.OPENING) {
             return computeOpeningBudget(limits.minBudget());
         }
-        if (task.getMethod() == MigrationTask.Method.INCUMBENT) {
-            // More would save a few percent of the moves, and take several times as long as the shards.
-            return MIN_WORK;
+        if (task.getMethod() == MigrationTask.Method.EXCHANGE) {
+            long budget = computeExchangeBudget(task);
+            return Longs.constrainToRange(limits.minBudget(), budget, MAX_LAUNCH_FACTOR * budget);
         } else if (task.getMethod() == MigrationTask.Method.BOXES || task.getMethod() == MigrationTask.Method.WINDOW) {
             return Longs.constrainToRange(BOX_WORK_PER_ITEM * itemCount, MIN_WORK, MAX_BOX_WORK);
         } else if (task.getMethod() == MigrationTask.Method.REPACK && usesShards()) {
@@ -229,6 +235,13 @@ record MigrationBudget(int itemCount, boolean limitsMoves, boolean hasCosts) {
                 limits.minBudget(),
                 task.getMethod() == MigrationTask.Method.ROW ? budget / ROW_WORK_DIVISOR : budget,
                 MAX_LAUNCH_FACTOR * budget);
+    }
+
+    /** Returns the work of an exchange where launches are cheap. A part has as much as the whole instance. */
+    long computeExchangeBudget(MigrationTask task) {
+        return Math.min(
+                MAX_EXCHANGE_WORK,
+                task.hasPlanCost() ? EXCHANGE_WORK_PER_MOVE * task.getPlanCost() : EXCHANGE_WORK_PER_ITEM * itemCount);
     }
 
     /** A host is worth more than a few moves, so a search that reaches its limit leaves time only for short auctions. */

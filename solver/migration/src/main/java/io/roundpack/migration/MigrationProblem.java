@@ -2,7 +2,6 @@ package io.roundpack.migration;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Suppliers;
-import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.roundpack.migration.bound.MoveBounds;
 import io.roundpack.migration.columns.HostModel;
@@ -28,7 +27,6 @@ import io.roundpack.search.WorkBudget;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -46,9 +44,6 @@ public final class MigrationProblem implements MigrationPhase {
     private static final long MIN_FALLBACK_BUDGET = WorkBudget.UNITS_PER_SECOND / 50;
 
     private static final int MIN_SHARED_SLOT_COUNT = 8;
-
-    private static final Set<MigrationTask.Method> FALLBACK_METHODS =
-            Sets.immutableEnumSet(MigrationTask.Method.REPAIR, MigrationTask.Method.EXECUTABLE);
 
     private final MigrationInstance migrationInstance;
     private final MoveBound countingBound;
@@ -80,6 +75,7 @@ public final class MigrationProblem implements MigrationPhase {
     /** A limit on moves restarts the passes, with plans that the merge has trimmed to it. */
     private static boolean hasShardResult(MigrationState state) {
         return state.getShardSearch().getPassCount() > 0
+                || (state.hasShardSearch() && state.hasExchange())
                 || state.getShardSearch().hasMoveLimit();
     }
 
@@ -139,7 +135,7 @@ public final class MigrationProblem implements MigrationPhase {
         RoundLimits ownLimits =
                 new RoundLimits(round, limits.slotCount(), limits.minBudget(), limits.suggestedBudget());
         TaskSelector selector = createSelector(parsed, state.incumbent(), round);
-        List<MigrationTask> tasks = selector.selectTasks(migrationBudget.countTasks(ownLimits));
+        List<MigrationTask> tasks = selector.selectTasks(migrationBudget.countTasks(ownLimits), limits.slotCount());
         if (tasks.isEmpty() && migrationBudget.usesShards() && limits.round() == 1) {
             tasks = selector.selectRepetition(Math.min(limits.slotCount(), migrationBudget.countTasks(ownLimits)));
         }
@@ -197,16 +193,19 @@ public final class MigrationProblem implements MigrationPhase {
 
     @Override
     public Solution mergeResults(SearchState state, List<ByteString> results) {
+        return mergeResults(state, results, true);
+    }
+
+    /** @param isRound whether {@code results} are those of a planned round, which may be a pass of the shards */
+    private Solution mergeResults(SearchState state, List<ByteString> results, boolean isRound) {
         MigrationState parsed = parseState(state);
         List<MigrationResult> parsedResults = results.stream()
                 .map(bytes -> PackingRecords.parseMessage(MigrationResult.parser(), bytes))
                 .toList();
         ResultMerger merger = new ResultMerger(parsed, createFindings(parsed, state.incumbent(), 0), parsedResults);
-        boolean isPass = migrationBudget.usesShards()
-                && !parsed.getShardSearch().getIsFinished()
-                && parsedResults.stream()
-                        .noneMatch(result ->
-                                FALLBACK_METHODS.contains(result.getTask().getMethod()));
+        boolean isPass = isRound
+                && migrationBudget.usesShards()
+                && !parsed.getShardSearch().getIsFinished();
         MigrationState merged = isPass
                 ? merger.mergeShards(
                         loadShardSearch(parsed, state.incumbent()), () -> startShardSearch(parsed, state.incumbent()))
@@ -245,7 +244,7 @@ public final class MigrationProblem implements MigrationPhase {
                                 .toByteString(),
                         0,
                         new WorkBudget(MIN_FALLBACK_BUDGET + work, isTimedOut)));
-        ByteString repaired = mergeResults(state, results).content();
+        ByteString repaired = mergeResults(state, results, isExcluded).content();
         SearchState repairedState = new SearchState(incumbent, 0, repaired);
         if (isExcluded && !hasObstacle(repairedState)) {
             return repaired;
@@ -264,7 +263,7 @@ public final class MigrationProblem implements MigrationPhase {
     }
 
     private ByteString runFallback(SearchState state, MigrationTask task, WorkBudget budget) {
-        return mergeResults(state, List.of(runTask(state, task.toByteString(), 0, budget)))
+        return mergeResults(state, List.of(runTask(state, task.toByteString(), 0, budget)), false)
                 .content();
     }
 

@@ -4,6 +4,7 @@ import com.google.common.primitives.Ints;
 import io.roundpack.migration.bound.ExactPricing;
 import io.roundpack.migration.bound.MoveBounds;
 import io.roundpack.migration.columns.RelaxationRecords;
+import io.roundpack.migration.instance.MigrationInstance;
 import io.roundpack.migration.proto.MigrationRecord;
 import io.roundpack.migration.proto.MigrationResult;
 import io.roundpack.migration.proto.MigrationState;
@@ -36,8 +37,10 @@ final class ResultMerger {
     private static final double MIN_USED_LIMIT_SHARE = 0.93;
     /** A plan that moves at most this many times the VMs of an incomplete draft ends the passes. */
     private static final double MAX_OUTDONE_RATIO = 1.6;
-    /** With many items on a host, a draft is completed with few moves. */
-    private static final double MAX_DENSE_OUTDONE_RATIO = 1.1;
+    /** With many items on a host, a draft is completed with few moves. And the first repacks may yet beat a plan of the exchanges. */
+    private static final double MAX_EARLY_OUTDONE_RATIO = 1.1;
+
+    private static final double EARLY_PASS_COUNT = 1.5;
     /** Further tasks add more size than quality to the warm start. */
     private static final int MAX_MERGED_RELAXATION_COUNT = 8;
 
@@ -55,6 +58,7 @@ final class ResultMerger {
     /** @param minHostCount that of the {@link TradeOffTable} */
     MigrationState mergeResults(int minHostCount) {
         joinImprovements();
+        new ExchangeSearch(findings).joinParts(results, createOrderingBudget());
         for (MigrationResult result : results) {
             findings.addResult(result);
             next.setWorkUnits(next.getWorkUnits() + result.getWorkUnits());
@@ -64,7 +68,19 @@ final class ResultMerger {
             }
         }
         joinProofs();
+        recordExchanges();
         return concludeRound(minHostCount);
+    }
+
+    private WorkBudget createOrderingBudget() {
+        return new WorkBudget(
+                Math.max(ORDERING_BUDGET, SHARD_ORDERING_WORK_PER_ITEM * findings.migrationInstance.getItemCount()));
+    }
+
+    private void recordExchanges() {
+        new ExchangeSearch(findings)
+                .computeProgress(next.getExchange(), results)
+                .ifPresent(next::setExchange);
     }
 
     private MigrationState concludeRound(int minHostCount) {
@@ -96,8 +112,8 @@ final class ResultMerger {
                 results.stream().filter(MigrationResult::hasShard).toList());
         ShardSearchRecord record = merged.getRecord();
         int hostCount = record.getHostCount();
-        WorkBudget budget = new WorkBudget(
-                Math.max(ORDERING_BUDGET, SHARD_ORDERING_WORK_PER_ITEM * findings.migrationInstance.getItemCount()));
+        new ExchangeSearch(findings).joinParts(results, createOrderingBudget());
+        WorkBudget budget = createOrderingBudget();
         int[] placement = merged.createPlacement();
         PlanGoal goal = findings.getPlans().goal();
         if (record.hasMoveLimit()) {
@@ -119,6 +135,7 @@ final class ResultMerger {
                 || findings.getPlans().plans().isEmpty()) {
             findings.ensurePlan(hostCount, new WorkBudget(ORDERING_BUDGET));
         }
+        recordExchanges();
         next.setShardSearch(record);
         boolean isOutdone = isDraftOutdone(record, placement);
         if (record.hasMoveLimit()) {
@@ -165,27 +182,27 @@ final class ResultMerger {
     }
 
     /**
-     * Returns whether further passes would gain too little over the plan of a task on the whole instance, or of a region's incumbent. Both stay near the
+     * Returns whether further passes would gain too little over the plan of a task on the whole instance. That stays near the
      * current placement, and an incomplete draft adds many moves for its last items.
      */
     private boolean isDraftOutdone(ShardSearchRecord pass, int[] placement) {
-        boolean hasTightPlan = results.stream().anyMatch(MigrationResult::getIsTight);
-        MigrationBudget migrationBudget = new MigrationBudget(findings.migrationInstance);
-        double maxRatio = migrationBudget.suitsPatternLp(pass.getHostCount()
-                        / findings.migrationInstance
-                                .getInstance()
-                                .getHostSupply()
-                                .getMeanCost())
+        if (pass.getIsComplete() || pass.getWholePassCount() < ShardSearch.MIN_WHOLE_PASS_COUNT) {
+            return false;
+        }
+        MigrationInstance migrationInstance = findings.migrationInstance;
+        MigrationBudget migrationBudget = new MigrationBudget(migrationInstance);
+        boolean hasTightPlan = migrationBudget.isRegion() || results.stream().anyMatch(MigrationResult::getIsTight);
+        boolean isSparse = migrationBudget.suitsPatternLp(pass.getHostCount()
+                / migrationInstance.getInstance().getHostSupply().getMeanCost());
+        double maxRatio = isSparse && (hasTightPlan || pass.getWholePassCount() >= EARLY_PASS_COUNT)
                 ? MAX_OUTDONE_RATIO
-                : MAX_DENSE_OUTDONE_RATIO;
-        return !pass.getIsComplete()
-                && pass.getWholePassCount() >= ShardSearch.MIN_WHOLE_PASS_COUNT
-                && (hasTightPlan || migrationBudget.isRegion())
-                && findings.getPlans()
-                        .findPlan(pass.getHostCount())
-                        .filter(plan -> findings.migrationInstance.countMovedVms(Ints.toArray(plan.getHostsList()))
-                                <= maxRatio * findings.migrationInstance.countMovedVms(placement))
-                        .isPresent();
+                : MAX_EARLY_OUTDONE_RATIO;
+        return findings.getPlans()
+                .findPlan(pass.getHostCount())
+                .filter(plan -> hasTightPlan || plan.getObstacle() == Obstacle.NO_OBSTACLE)
+                .filter(plan -> migrationInstance.countMovedVms(Ints.toArray(plan.getHostsList()))
+                        <= maxRatio * migrationInstance.countMovedVms(placement))
+                .isPresent();
     }
 
     /** Prices that have not converged miss the limit. Returns the moves that a further pass adds to its aim, or 0 for no such pass. */
@@ -233,13 +250,7 @@ final class ResultMerger {
     private void joinImprovements() {
         List<MigrationResult> parts = listParts(MigrationTask.Method.IMPROVEMENT);
         if (!parts.isEmpty()) {
-            int[] hostByItem = findings.findPlacement(parts.get(0).getTask().getHostCounts(0));
-            for (MigrationResult part : parts) {
-                for (int index = 0; index < part.getChangedItemsCount(); index++) {
-                    hostByItem[part.getChangedItems(index)] = part.getChangedHosts(index);
-                }
-            }
-            findings.offerPlacement(hostByItem, new WorkBudget(ORDERING_BUDGET));
+            new AnnealingSearch(findings).joinChanges(parts, new WorkBudget(ORDERING_BUDGET));
         }
     }
 

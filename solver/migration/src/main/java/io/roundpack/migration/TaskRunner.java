@@ -116,7 +116,7 @@ final class TaskRunner {
             case OVERLOAD_REPAIR -> result.setIsTight(new RepackSearch(findings).repairOverloads(minHostCount, budget));
             case REDUCTION ->
                 result.setIsTight(new RepackSearch(findings).reducePlan(minHostCount, task.getMaxHostPrice(), budget));
-            case INCUMBENT -> findings.ensurePlan(minHostCount, budget);
+            case EXCHANGE -> new ExchangeSearch(findings).searchPart(task, state.getExchange(), budget, result);
             case SHARD, UNRECOGNIZED ->
                 throw new IllegalArgumentException("The method of task (" + task + ") is unknown.");
         }

@@ -107,13 +107,15 @@ final class TaskSelector {
                 .toList();
     }
 
-    /** Returns a repair on the incumbent's host count, and on more if such a plan may be delivered. */
+    /** Returns a search on the incumbent's host count, and on more if such a plan may be delivered. */
     MigrationTask selectFallback() {
-        IntStream steps = IntStream.concat(
-                IntStream.of(0),
-                new PlanGoal(migrationInstance.getRecord()).hasLimit() || table.isDecisive()
-                        ? IntStream.of(table.listSteps())
-                        : IntStream.empty());
+        boolean needsRows = new PlanGoal(migrationInstance.getRecord()).hasLimit() || table.isDecisive();
+        if (!needsRows && migrationBudget.usesShards() && plans.plans().isEmpty()) {
+            // A short repair of a large instance often fails, and the incumbent would then be the plan.
+            return selectExchanges(minHostCount, 1).get(0);
+        }
+        IntStream steps =
+                IntStream.concat(IntStream.of(0), needsRows ? IntStream.of(table.listSteps()) : IntStream.empty());
         return createTask(Method.REPAIR, table.listHostCounts(steps));
     }
 
@@ -132,14 +134,14 @@ final class TaskSelector {
                 : Optional.empty();
     }
 
-    /** Returns up to about {@code taskCount} tasks, or none if further work is unlikely to pay. */
-    List<MigrationTask> selectTasks(int taskCount) {
+    /** Returns up to about {@code taskCount} tasks, or none if further work is unlikely to pay. Exchanges may use all of {@code slotCount}. */
+    List<MigrationTask> selectTasks(int taskCount, int slotCount) {
         if (plans.plans().isEmpty()) {
             return selectOpenings(MigrationBudget.OPENING_COUNT);
         }
         List<MigrationTask> rowTasks = selectRowTasks(taskCount);
-        List<MigrationTask> tasks =
-                new ArrayList<>(selectPlanTasks(Math.max(SEARCH_TASK_COUNT, taskCount - rowTasks.size())));
+        List<MigrationTask> tasks = new ArrayList<>(
+                selectPlanTasks(Math.max(SEARCH_TASK_COUNT, taskCount - rowTasks.size()), slotCount - rowTasks.size()));
         tasks.addAll(rowTasks);
         tasks.addAll(selectLimitProofs());
         tasks.addAll(selectLateReductions());
@@ -175,7 +177,7 @@ final class TaskSelector {
     }
 
     /** Returns the tasks for the plan that is to be delivered. */
-    private List<MigrationTask> selectPlanTasks(int taskCount) {
+    private List<MigrationTask> selectPlanTasks(int taskCount, int slotCount) {
         PlanRecord selected = plans.selectPlan();
         if (round <= LAST_LIMIT_ROUND
                 && new PlanGoal(migrationInstance.getRecord()).hasLimit()
@@ -186,6 +188,10 @@ final class TaskSelector {
             }
         }
         int hostCount = Math.max(minHostCount, selected.getHostCount());
+        List<MigrationTask> exchanges = selectExchanges(hostCount, slotCount);
+        if (!exchanges.isEmpty()) {
+            return exchanges;
+        }
         if (isSettledByShards(hostCount)
                 || !hasLargeGap(hostCount)
                 || migrationBudget.computeRemainingWork(state) <= 0) {
@@ -232,6 +238,28 @@ final class TaskSelector {
             }
         }
         return tasks;
+    }
+
+    /** Returns at most {@code maxCount} exchanges on the plan of a large instance, unless they have stalled on it. */
+    private List<MigrationTask> selectExchanges(int hostCount, int maxCount) {
+        if (!migrationBudget.usesShards()) {
+            return List.of();
+        } else if (plans.findPlan(hostCount).isEmpty()) {
+            return createParts(createTask(Method.EXCHANGE, hostCount).toBuilder(), 1);
+        }
+        return hasLargeGap(hostCount)
+                        && ExchangeSearch.mayPay(
+                                state.getExchange(), computeCost(hostCount), bounds.computeBound(hostCount))
+                ? createExchanges(hostCount, maxCount)
+                : List.of();
+    }
+
+    private List<MigrationTask> createExchanges(int hostCount, int maxCount) {
+        MigrationTask.Builder task =
+                createTask(Method.EXCHANGE, hostCount).toBuilder().setPlanCost(computeCost(hostCount));
+        return ExchangeSearch.listPartCounts(migrationInstance.getItemCount(), maxCount).stream()
+                .flatMap(partCount -> createParts(task, partCount).stream())
+                .toList();
     }
 
     /** Annealing hardly improves the plan of an auction, unless it is for memory, which the auction ignores. */
@@ -301,9 +329,8 @@ final class TaskSelector {
     List<MigrationTask> selectPassTasks(boolean hasMoveLimit) {
         List<MigrationTask> tasks = new ArrayList<>();
         boolean isFirst = plans.plans().isEmpty();
-        if (isFirst && migrationBudget.isRegion() && !bounds.excludesHostCount(minHostCount)) {
-            // The merge would otherwise order the moves to the incumbent itself, which takes seconds.
-            tasks.add(createTask(Method.INCUMBENT, minHostCount));
+        if (!hasMoveLimit) {
+            tasks.addAll(selectExchanges(minHostCount, 1));
         }
         if (isFirst && migrationInstance.getRecord().getSchedule().hasWindowSeconds()) {
             tasks.add(createTask(Method.WINDOW, minHostCount));
@@ -357,7 +384,7 @@ final class TaskSelector {
             return List.of();
         }
         List<MigrationTask> repacks = hostCount == minHostCount ? selectRepacks(0, slotCount) : List.of();
-        return repacks.isEmpty() ? createImprovements(hostCount, slotCount) : repacks;
+        return repacks.isEmpty() ? createExchanges(hostCount, slotCount) : repacks;
     }
 
     private List<MigrationTask> selectRepacks(int pass, int slotCount) {

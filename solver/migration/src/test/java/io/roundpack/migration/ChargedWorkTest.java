@@ -101,6 +101,7 @@ class ChargedWorkTest {
                 Method.OPENING,
                 Method.REPAIR,
                 Method.IMPROVEMENT,
+                Method.EXCHANGE,
                 Method.AUCTION,
                 Method.PLAN_AUCTION,
                 Method.TRADE_OFF,

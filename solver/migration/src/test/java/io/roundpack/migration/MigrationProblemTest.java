@@ -43,7 +43,7 @@ class MigrationProblemTest {
     private static final long PROOF_BUDGET = 300_000_000;
 
     /** One run of the phase. */
-    private static final class Phase {
+    static final class Phase {
         final MigrationInstance migrationInstance;
         final MigrationProblem problem;
         final Solution incumbent;
@@ -51,9 +51,13 @@ class MigrationProblemTest {
         int roundCount;
 
         Phase(ProblemRecord record) {
+            this(record, new PackingProblem(record).createInitialState().state().incumbent());
+        }
+
+        Phase(ProblemRecord record, Solution incumbent) {
             migrationInstance = new MigrationInstance(record);
             problem = new MigrationProblem(record);
-            incumbent = new PackingProblem(record).createInitialState().state().incumbent();
+            this.incumbent = incumbent;
         }
 
         List<HeuristicTask> planRound(int slotCount) {
@@ -304,7 +308,7 @@ class MigrationProblemTest {
         assertThat(phase.planRound(4)).as("the tasks that anneal its plan").isNotEmpty();
     }
 
-    private static List<HeuristicTask> shortenTasks(List<HeuristicTask> tasks) {
+    static List<HeuristicTask> shortenTasks(List<HeuristicTask> tasks) {
         return tasks.stream().map(task -> task.withBudget(task.budget() / 10)).toList();
     }
 

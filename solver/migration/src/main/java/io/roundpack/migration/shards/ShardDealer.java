@@ -1,6 +1,7 @@
 package io.roundpack.migration.shards;
 
 import io.roundpack.migration.columns.Draft;
+import io.roundpack.migration.instance.HostClusters;
 import io.roundpack.migration.instance.HostTable;
 import io.roundpack.migration.instance.Indexes;
 import io.roundpack.migration.instance.MigrationInstance;
@@ -123,24 +124,19 @@ final class ShardDealer {
 
     /** Joins the active hosts along random moves between them, in clusters of at most {@code maxSize} hosts. */
     private List<Cluster> listClusters(int maxSize) {
-        int[] parents = IntStream.range(0, itemsByCarrier.length).toArray();
-        int[] sizes = new int[parents.length];
+        int[] sizes = new int[itemsByCarrier.length];
         Arrays.fill(sizes, 1);
+        HostClusters joined = new HostClusters(sizes);
         int[] items = IntStream.range(0, carriers.length).toArray();
         random.shuffle(items, items.length);
         for (int item : items) {
             int origin = migrationInstance.getOrigin(item);
             if (origin != MigrationInstance.NO_HOST && activeHosts.get(origin) && activeHosts.get(carriers[item])) {
-                int first = findRoot(parents, origin);
-                int second = findRoot(parents, carriers[item]);
-                if (first != second && sizes[first] + sizes[second] <= maxSize) {
-                    parents[first] = second;
-                    sizes[second] += sizes[first];
-                }
+                joined.joinClusters(origin, carriers[item], maxSize);
             }
         }
-        int[] roots = new int[parents.length];
-        Arrays.setAll(roots, host -> migrationInstance.getHosts().acceptsVms(host) ? findRoot(parents, host) : -1);
+        int[] roots = new int[sizes.length];
+        Arrays.setAll(roots, host -> migrationInstance.getHosts().acceptsVms(host) ? joined.findRoot(host) : -1);
         int[][] hostsByRoot = Indexes.groupIndexes(roots, roots.length);
         int[] order = IntStream.range(0, roots.length)
                 .filter(host -> roots[host] == host)
@@ -151,15 +147,6 @@ final class ShardDealer {
             clusters.add(new Cluster(hostsByRoot[root], activeHosts.get(root), computeExcess(hostsByRoot[root])));
         }
         return clusters;
-    }
-
-    private static int findRoot(int[] parents, int host) {
-        int root = host;
-        while (parents[root] != root) {
-            parents[root] = parents[parents[root]];
-            root = parents[root];
-        }
-        return root;
     }
 
     /** Swaps {@code clusters}, whose position modulo {@code shardCount} is their shard, while that evens out the excesses. */
