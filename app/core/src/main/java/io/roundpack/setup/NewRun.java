@@ -9,13 +9,13 @@ import io.roundpack.output.proto.RunFile;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.service.client.ClusterClient;
 import io.roundpack.service.client.ClusterUnreachableException;
-import io.roundpack.service.client.RunDefinitions;
+import io.roundpack.service.client.StoredDefinition;
 import io.roundpack.service.proto.LeaderStatus;
 import io.roundpack.service.proto.RunDefinition;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Locale;
-import java.util.OptionalInt;
+import java.util.OptionalLong;
 
 /** A run whose worker count and launch cost still depend on its backend. */
 public record NewRun(RunDefinition draft, Workload workload, SolveSettings options, long deadlineUnixMillis) {
@@ -54,14 +54,14 @@ public record NewRun(RunDefinition draft, Workload workload, SolveSettings optio
                 new Backend.Cluster(client.getMasters(), cluster.credentialsDirectory()),
                 leader.getWorkerCount(),
                 Duration.ofMillis(leader.getLaunchDelayMillis()));
-        OptionalInt byteCount =
-                RunDefinitions.findExcessiveSize(runFile.getDefinition(), leader.getMaxDefinitionBytes());
+        OptionalLong byteCount =
+                StoredDefinition.findExcessiveSize(runFile.getDefinition(), leader.getMaxDefinitionBytes());
         if (byteCount.isPresent()) {
             throw new BadInputException(String.format(
                     Locale.ROOT,
                     "This input takes %.1f MiB on a cluster, and this cluster accepts at most %.1f MiB: a sixteenth of"
-                            + " its leader's heap, up to a fixed limit. Solve it without --cluster.",
-                    byteCount.getAsInt() / BYTES_PER_MIB,
+                            + " its leader's heap. Give the masters more memory, or solve it without --cluster.",
+                    byteCount.getAsLong() / BYTES_PER_MIB,
                     leader.getMaxDefinitionBytes() / BYTES_PER_MIB));
         }
         return runFile;

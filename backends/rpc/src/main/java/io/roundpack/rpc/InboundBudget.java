@@ -14,7 +14,7 @@ import java.util.Deque;
 import java.util.Set;
 
 /**
- * Bounds the requests of some unary methods that a server has received only in part. gRPC buffers them outside flow control, and
+ * Bounds the requests of some methods that a server has received only in part. gRPC buffers them outside flow control, and
  * a client interleaves its concurrent ones. The newest calls fail as UNAVAILABLE, so the oldest always completes. Thread-safe.
  */
 public final class InboundBudget extends ServerStreamTracer.Factory implements ServerInterceptor {

@@ -3,16 +3,11 @@ package io.roundpack.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.protobuf.ByteString;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.input.WorkloadReader;
-import io.roundpack.service.client.RunDefinitions;
 import io.roundpack.service.master.MasterNode;
 import io.roundpack.service.master.RunPolicy;
-import io.roundpack.service.proto.RunDefinition;
-import io.roundpack.store.replicated.catalog.RunCatalog;
-import io.roundpack.system.harness.ExpectedFailure;
 import io.roundpack.system.harness.InProcessMaster;
 import io.roundpack.system.harness.ProcessHarness;
 import io.roundpack.system.harness.TestCluster;
@@ -22,7 +17,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -48,21 +42,6 @@ class SubmissionSizeTest {
             assertThat(Files.size(directory.resolve("fitting/instance.json"))).isGreaterThan(MAX_DEFINITION_BYTES);
             assertThat(cluster.getClient().listRuns()).hasSize(1);
         }
-    }
-
-    /** This is the compressed size of 250,000 VMs with 16 resources, five-digit demands, and UUIDs as the names of VMs and hosts. */
-    @Test
-    @ExpectedFailure("the excessive size")
-    void aClusterStoresAnyInputWithinTheDocumentedLimits() throws IOException {
-        byte[] content = new byte[71 << 20];
-        new Random(1).nextBytes(content);
-        RunDefinition definition = RunDefinition.newBuilder()
-                .setAttachment(ByteString.copyFrom(content))
-                .build();
-
-        assertThat(RunDefinitions.findExcessiveSize(definition, RunCatalog.MAX_BLOB_BYTES))
-                .as("the excessive size")
-                .isEmpty();
     }
 
     private void submitRun(TestCluster cluster, String name, int vmCount) throws IOException {

@@ -7,6 +7,7 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.net.HostAndPort;
+import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -147,23 +148,26 @@ public final class ClusterClient implements AutoCloseable {
     /** Submits a run, which another build may have created, to a leader of {@code codeVersion}. */
     public void submitRun(RunDefinition definition, Deadline runDeadline, RunMetadata limits, String codeVersion)
             throws IOException {
-        RunDefinition compressed = RunDefinitions.compressAttachment(definition);
+        StoredDefinition compressed = StoredDefinition.compressDefinition(definition);
         connection.monitor.uploadLimiter.runUpload(
-                compressed.getSerializedSize(),
+                Ints.saturatedCast(compressed.countBytes()),
                 runDeadline,
                 timeout,
                 deadline -> callWithDeadline(
                         deadline,
                         runDeadline,
-                        latestDeadline -> stub -> stub.submitRun(SubmitRunRequest.newBuilder()
-                                .setClientCodeVersion(codeVersion)
-                                .setDefinition(compressed)
-                                .setRemainingMillis(runDeadline.timeRemaining(MILLISECONDS))
-                                .setLatestDeadline(latestDeadline)
-                                .setMaxRound(limits.getMaxRound())
-                                .setMaxWorkerSeconds(limits.getMaxWorkerSeconds())
-                                .addAllResumeIds(limits.getResumeIdsList())
-                                .build())));
+                        latestDeadline -> stub -> SubmissionSender.sendSubmission(
+                                stub,
+                                SubmitRunRequest.newBuilder()
+                                        .setClientCodeVersion(codeVersion)
+                                        .setDefinition(compressed.head())
+                                        .setRemainingMillis(runDeadline.timeRemaining(MILLISECONDS))
+                                        .setLatestDeadline(latestDeadline)
+                                        .setMaxRound(limits.getMaxRound())
+                                        .setMaxWorkerSeconds(limits.getMaxWorkerSeconds())
+                                        .addAllResumeIds(limits.getResumeIdsList())
+                                        .build(),
+                                compressed.parts())));
     }
 
     /** Resumes the run from its present state. Keeps its deadline if {@code newDeadline} is null. */
@@ -267,7 +271,8 @@ public final class ClusterClient implements AutoCloseable {
     }
 
     public RunDefinition getRunDefinition(String runId) throws IOException {
-        return RunDefinitions.expandAttachment(callLeader(stub -> stub.getRunDefinition(createRequest(runId))));
+        RunDefinition head = callLeader(stub -> stub.getRunDefinition(createRequest(runId)));
+        return StoredDefinition.readParts(head, createBlobReader(runId)).expandDefinition();
     }
 
     /** Returns the run's status with its next commits, once it has {@code firstRound} or after {@code watchTimeout}. */

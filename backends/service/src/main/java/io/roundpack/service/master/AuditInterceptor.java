@@ -17,6 +17,7 @@ import io.roundpack.service.proto.ResumeRunRequest;
 import io.roundpack.service.proto.RunRequest;
 import io.roundpack.service.proto.RunServiceGrpc;
 import io.roundpack.service.proto.RunUpdate;
+import io.roundpack.service.proto.SubmissionPart;
 import io.roundpack.service.proto.SubmitRunRequest;
 import io.roundpack.service.proto.WatchRunRequest;
 import java.util.Set;
@@ -49,7 +50,9 @@ final class AuditInterceptor implements ServerInterceptor {
         return new SimpleForwardingServerCallListener<>(next.startCall(audited, headers)) {
             @Override
             public void onMessage(RequestT request) {
-                audited.runId = findRunId(request);
+                if (audited.runId.isEmpty()) {
+                    audited.runId = findRunId(request);
+                }
                 super.onMessage(request);
             }
 
@@ -65,6 +68,8 @@ final class AuditInterceptor implements ServerInterceptor {
     private static String findRunId(Object request) {
         if (request instanceof SubmitRunRequest submission) {
             return submission.getDefinition().getRunId();
+        } else if (request instanceof SubmissionPart part) {
+            return findRunId(part.getRequest());
         } else if (request instanceof ResumeRunRequest resumption) {
             return resumption.getRunId();
         } else if (request instanceof LimitSearchRequest limit) {

@@ -1,6 +1,5 @@
 package io.roundpack.service.master;
 
-import com.google.protobuf.MessageLite;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -21,8 +20,8 @@ final class CallBudget {
     }
 
     /** Starts {@code call} unless the budget is used up, in which case its client repeats it. Any request fits an unused budget. */
-    <T> CompletableFuture<T> startCall(MessageLite request, Supplier<CompletableFuture<T>> call) {
-        long byteCount = Math.max(request.getSerializedSize(), minCallBytes);
+    <T> CompletableFuture<T> startCall(long requestBytes, Supplier<CompletableFuture<T>> call) {
+        long byteCount = Math.max(requestBytes, minCallBytes);
         if (pendingBytes.getAndUpdate(bytes -> bytes < maxByteCount ? bytes + byteCount : bytes) >= maxByteCount) {
             return CompletableFuture.failedFuture(
                     new IOException("The leader is busy with other " + description + "."));

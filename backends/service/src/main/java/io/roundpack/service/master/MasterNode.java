@@ -129,6 +129,7 @@ public final class MasterNode implements Closeable {
             InboundBudget inboundBudget = new InboundBudget(
                     Set.of(
                             RunServiceGrpc.getSubmitRunMethod().getFullMethodName(),
+                            RunServiceGrpc.getSubmitRunInPartsMethod().getFullMethodName(),
                             RunServiceGrpc.getRunJobMethod().getFullMethodName()),
                     options.runs().getMaxInboundBytes());
             Server server = Rpc.startServer(options.bindAddress(), credentials, services, ACCESS_RULES, builder -> {

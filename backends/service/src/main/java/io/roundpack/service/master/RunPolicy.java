@@ -1,6 +1,5 @@
 package io.roundpack.service.master;
 
-import io.roundpack.store.replicated.catalog.RunCatalog;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -20,8 +19,11 @@ public record RunPolicy(Optional<Duration> retention, long heapBytes, List<Strin
     /** A submission is copied about six times on its way from the socket to the disks. */
     private static final int HEAP_BYTES_PER_DEFINITION_BYTE = 16;
 
+    /** Several times the size of any input within the limits of docs/input.md. */
+    private static final int MAX_DEFINITION_BYTES = 1 << 30;
+
     long getMaxDefinitionBytes() {
-        return Math.min(RunCatalog.MAX_BLOB_BYTES, heapBytes / HEAP_BYTES_PER_DEFINITION_BYTE);
+        return Math.min(MAX_DEFINITION_BYTES, heapBytes / HEAP_BYTES_PER_DEFINITION_BYTE);
     }
 
     /**

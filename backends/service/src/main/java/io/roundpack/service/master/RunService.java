@@ -3,6 +3,7 @@ package io.roundpack.service.master;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import io.grpc.Context;
@@ -33,6 +34,7 @@ import io.roundpack.service.proto.RunRequest;
 import io.roundpack.service.proto.RunServiceGrpc;
 import io.roundpack.service.proto.RunStatus;
 import io.roundpack.service.proto.RunUpdate;
+import io.roundpack.service.proto.SubmissionPart;
 import io.roundpack.service.proto.SubmitRunRequest;
 import io.roundpack.service.proto.WatchRunRequest;
 import io.roundpack.service.proto.WorkerList;
@@ -40,6 +42,7 @@ import io.roundpack.store.BlobUnavailableException;
 import io.roundpack.store.WriteRejectedException;
 import io.roundpack.store.replicated.DiskFullException;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -142,14 +145,24 @@ final class RunService extends RunServiceGrpc.RunServiceImplBase implements Rpc.
 
     @Override
     public void submitRun(SubmitRunRequest request, StreamObserver<Empty> response) {
+        sendResponse(response, startSubmission(request, List.of()));
+    }
+
+    @Override
+    public StreamObserver<SubmissionPart> submitRunInParts(StreamObserver<Empty> response) {
+        CompletableFuture<Empty> result = new CompletableFuture<>();
+        sendResponse(response, result);
+        return new SubmissionReceiver(supervisor.getPolicy().getMaxDefinitionBytes(), result, this::startSubmission);
+    }
+
+    private CompletableFuture<Empty> startSubmission(SubmitRunRequest request, List<ByteString> parts) {
         Caller caller = Caller.getCurrent();
         Deadline deadline =
                 statusReporter.clock().resolveDeadline(request.getRemainingMillis(), request.getLatestDeadline());
-        serveCall(
-                submissionBudget,
-                request,
-                response,
-                () -> writeAsLeader(() -> supervisor.submitRun(request, caller, deadline)));
+        return submissionBudget.startCall(
+                request.getSerializedSize()
+                        + parts.stream().mapToLong(ByteString::size).sum(),
+                () -> writeAsLeader(() -> supervisor.submitRun(request, parts, caller, deadline)));
     }
 
     @Override
@@ -270,7 +283,7 @@ final class RunService extends RunServiceGrpc.RunServiceImplBase implements Rpc.
 
     private static <T> void serveCall(
             CallBudget budget, MessageLite request, StreamObserver<T> response, Supplier<CompletableFuture<T>> call) {
-        sendResponse(response, budget.startCall(request, call));
+        sendResponse(response, budget.startCall(request.getSerializedSize(), call));
     }
 
     /** Runs {@code handler} after {@code start}. Reserves the size of the run's definition until the response is serialized. */
@@ -294,7 +307,9 @@ final class RunService extends RunServiceGrpc.RunServiceImplBase implements Rpc.
             }
         };
         blobBudget
-                .startCall(request, () -> start.get().thenCompose(unused -> callAsLeader(call, blobThreads, read)))
+                .startCall(
+                        request.getSerializedSize(),
+                        () -> start.get().thenCompose(unused -> callAsLeader(call, blobThreads, read)))
                 .exceptionally(result::completeExceptionally);
     }
 

@@ -4,14 +4,15 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.util.concurrent.Striped;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
 import io.grpc.Deadline;
 import io.grpc.Status;
 import io.roundpack.engine.StopReason;
 import io.roundpack.rpc.Caller;
 import io.roundpack.rpc.DaemonThreads;
 import io.roundpack.rpc.Role;
-import io.roundpack.service.client.RunDefinitions;
 import io.roundpack.service.client.RunLabels;
+import io.roundpack.service.client.StoredDefinition;
 import io.roundpack.service.proto.CancelRunRequest;
 import io.roundpack.service.proto.DeleteRunRequest;
 import io.roundpack.service.proto.LimitSearchRequest;
@@ -20,6 +21,7 @@ import io.roundpack.service.proto.RunDefinition;
 import io.roundpack.service.proto.RunMetadata;
 import io.roundpack.service.proto.SubmitRunRequest;
 import io.roundpack.store.Blob;
+import io.roundpack.store.RunReader;
 import io.roundpack.store.WriteRejectedException;
 import io.roundpack.store.replicated.LeadershipListener;
 import io.roundpack.store.replicated.catalog.RunCatalog;
@@ -119,8 +121,16 @@ final class RunSupervisor implements LeadershipListener, Closeable {
         return findDrivers().map(DriverPool::countQueuedRuns).orElse(0);
     }
 
-    void submitRun(SubmitRunRequest request, Caller caller, Deadline deadline) throws IOException {
+    RunPolicy getPolicy() {
+        return policy;
+    }
+
+    /** @param parts those that the request's definition names */
+    void submitRun(SubmitRunRequest request, List<ByteString> parts, Caller caller, Deadline deadline)
+            throws IOException {
         RunDefinition definition = request.getDefinition();
+        StoredDefinition stored =
+                new StoredDefinition(definition, parts.stream().map(Blob::of).toList());
         String clientVersion = request.getClientCodeVersion().isEmpty()
                 ? definition.getSpec().getCodeVersion()
                 : request.getClientCodeVersion();
@@ -131,9 +141,9 @@ final class RunSupervisor implements LeadershipListener, Closeable {
         }
         RunLabels.checkLabels(definition.getTags().getLabelsMap());
         checkArgument(
-                definition.getSerializedSize() <= policy.getMaxDefinitionBytes(),
+                stored.countBytes() <= policy.getMaxDefinitionBytes(),
                 "The run has %s bytes, but the cluster accepts at most %s.",
-                definition.getSerializedSize(),
+                stored.countBytes(),
                 policy.getMaxDefinitionBytes());
         try (RunLock unused = lockRun(definition.getRunId())) {
             // A client that was killed before it recorded the response submits the run again.
@@ -152,26 +162,27 @@ final class RunSupervisor implements LeadershipListener, Closeable {
             RunInfo run = catalog.createRun(
                     definition.getRunId(),
                     createMetadata(request).toBuilder()
+                            .setDefinitionBytes(Math.toIntExact(stored.countBytes()))
                             .setTeam(caller.team())
                             .build()
                             .toByteString(),
-                    List.of(Blob.of(definition.toByteString())),
+                    stored.listBlobs(),
                     getRemainingTime(deadline));
             // The result may be a run that existed before.
             RunAccess.checkTeam(run, caller);
             getDrivers().addRun(run, /* suspected= */ false);
         } catch (WriteRejectedException e) {
-            if (e.getReason() != WriteRejectedException.Reason.CONFLICT || !isStored(definition, caller)) {
+            if (e.getReason() != WriteRejectedException.Reason.CONFLICT || !isStored(stored, caller)) {
                 throw e;
             }
         }
     }
 
-    /** Equal definitions differ in bytes if another release or zlib compressed one of them. */
-    private boolean isStored(RunDefinition definition, Caller caller) throws IOException {
-        RunDefinition stored = RunQueries.readDefinition(
-                access.getRun(definition.getRunId(), caller), catalog.openStore(definition.getRunId()));
-        return RunDefinitions.expandAttachment(stored).equals(RunDefinitions.expandAttachment(definition));
+    private boolean isStored(StoredDefinition definition, Caller caller) throws IOException {
+        RunInfo run = access.getRun(definition.head().getRunId(), caller);
+        RunReader store = catalog.openStore(run.runId());
+        return StoredDefinition.readParts(RunQueries.readDefinition(run, store), store)
+                .hasEqualContent(definition);
     }
 
     /** @param deadline is used if the request has one */

@@ -86,7 +86,7 @@ class AccessTest {
             "WatchRun",
             "ReadBlobs");
     private static final Set<String> CLIENT_CALLS =
-            Set.of("GetMasterStatus", "GetLeaderStatus", "SubmitRun", "ListRuns", "ListWorkers", "RunJob");
+            Set.of("GetMasterStatus", "GetLeaderStatus", "SubmitRun", "SubmitRunInParts", "ListRuns", "ListWorkers", "RunJob");
 
     @AutoClose
     private final Socket portReservation = new Socket();

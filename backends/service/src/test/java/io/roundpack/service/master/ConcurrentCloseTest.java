@@ -82,6 +82,7 @@ class ConcurrentCloseTest {
                 SubmitRunRequest.newBuilder()
                         .setDefinition(MasterFixture.createDefinition("run"))
                         .build(),
+                List.of(),
                 CALLER,
                 Deadline.after(1, TimeUnit.HOURS));
         assertThat(closeStarted.await(1, TimeUnit.MINUTES)).isTrue();
