@@ -17,6 +17,7 @@ record DriverContext(
         SearchTaskFunction function,
         TrialProcess trial,
         HeapAccounts heapAccounts,
+        StepPermits stepPermits,
         Ticker ticker,
         BiConsumer<Duration, Runnable> executor,
         RandomGenerator random) {}

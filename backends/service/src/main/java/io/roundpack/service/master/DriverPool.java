@@ -3,10 +3,10 @@ package io.roundpack.service.master;
 import io.roundpack.store.replicated.catalog.RunInfo;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** The drivers of one leader's open runs, queued or admitted. No method blocks, and none costs time for each run. */
 final class DriverPool {
@@ -20,10 +20,13 @@ final class DriverPool {
     private static final int MAX_CLOSING_COUNT = 128;
 
     private final DriverContext context;
-    private final Map<String, HostedDriver> drivers = new HashMap<>();
+    /** Written under this lock. The frequent queries do not take it, because in a burst their threads would form a convoy at it. */
+    private final Map<String, HostedDriver> drivers = new ConcurrentHashMap<>();
+
     private final AdmissionQueue<HostedDriver> queue;
     private final ClosingQueue<HostedDriver> closingQueue;
     private boolean stopped;
+    private volatile long closingNanos;
 
     /** @param maxByteCount the memory for the admitted drivers. The runs that are about to be closed get half as much again */
     DriverPool(DriverContext context, long maxByteCount) {
@@ -46,21 +49,25 @@ final class DriverPool {
         }
     }
 
-    synchronized Optional<HostedDriver> findDriver(String runId) {
+    Optional<HostedDriver> findDriver(String runId) {
         return Optional.ofNullable(drivers.get(runId));
     }
 
-    synchronized boolean isQueued(String runId) {
+    boolean isQueued(String runId) {
         return findDriver(runId)
-                .filter(driver -> queue.isQueued(driver) || closingQueue.isQueued(driver))
+                .filter(driver -> !driver.isWaitingForJob() && isQueued(driver))
                 .isPresent();
+    }
+
+    private synchronized boolean isQueued(HostedDriver driver) {
+        return queue.isQueued(driver) || closingQueue.isQueued(driver);
     }
 
     Optional<IOException> findLastError(String runId) {
         return findDriver(runId).flatMap(HostedDriver::findLastError);
     }
 
-    synchronized int countRuns() {
+    int countRuns() {
         return drivers.size();
     }
 
@@ -104,8 +111,8 @@ final class DriverPool {
     }
 
     /** See {@link AdmissionQueue#getClosingNanos}. */
-    synchronized long getClosingNanos() {
-        return queue.getClosingNanos();
+    long getClosingNanos() {
+        return closingNanos;
     }
 
     /** Returns whether {@code driver} may decode its problem. Otherwise it must be queued again. */
@@ -119,10 +126,11 @@ final class DriverPool {
         admitDrivers();
     }
 
-    /** Returns whether {@code driver} must yield to a queued run, or has no admission to search. */
-    synchronized boolean shouldYield(HostedDriver driver) {
-        return !queue.isAdmitted(driver)
-                || queue.shouldYield(
+    /** As {@link #recordStep}. Returns false if {@code driver} must yield to a queued run, or has no admission to search. */
+    synchronized boolean recordJob(HostedDriver driver, long byteCount) {
+        recordStep(driver, byteCount);
+        return queue.isAdmitted(driver)
+                && !queue.shouldYield(
                         driver, driver.getCommitCount(), context.host().getWorkerCount());
     }
 
@@ -180,6 +188,7 @@ final class DriverPool {
             }
             queue.takeBlockedImprovements(context.host().getWorkerCount())
                     .forEach(driver -> context.host().withdrawJob(driver.getRunId()));
+            closingNanos = queue.getClosingNanos();
         }
     }
 }

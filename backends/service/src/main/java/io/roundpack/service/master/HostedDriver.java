@@ -83,6 +83,7 @@ final class HostedDriver implements HeapAccounts.Driver {
     private final RunMetadata metadata;
     private final long deadlineNanos;
     private final boolean suspected;
+    private final DriverPermit permit;
     private final AtomicInteger runningStepCount = new AtomicInteger();
 
     /** The run's state while it waits for its job. A step that held it would keep it alive in the executor. */
@@ -141,6 +142,10 @@ final class HostedDriver implements HeapAccounts.Driver {
             throw new UncheckedIOException(e);
         }
         specBytes = metadata.getSpecBytes();
+        permit = new DriverPermit(
+                context.stepPermits(),
+                context.ticker(),
+                step -> context.executor().accept(Duration.ZERO, step));
         if (commitCount > 1) {
             long endNanos =
                     waitStartNanos + (long) (ASSUMED_IMPROVEMENT_FRACTION * ((double) deadlineNanos - waitStartNanos));
@@ -196,7 +201,7 @@ final class HostedDriver implements HeapAccounts.Driver {
 
     /** Loads the run. The pool must have reserved {@link #getByteCount}. */
     void startDriver() {
-        startStep(this::loadRun);
+        permit.startLoad(specBytes, deadlineNanos, () -> runStep(this::loadRun));
     }
 
     /** Applies {@code request} from the next round on. */
@@ -257,7 +262,7 @@ final class HostedDriver implements HeapAccounts.Driver {
     }
 
     private void startStep(Step step) {
-        context.executor().accept(Duration.ZERO, () -> runStep(step));
+        permit.startStep(() -> runStep(step));
     }
 
     /** A step that is running holds its memory until it ends. One that starts later sees {@code stopped}. */
@@ -301,7 +306,7 @@ final class HostedDriver implements HeapAccounts.Driver {
 
     private void loadRun() throws IOException {
         loadedAfterDeadline = context.ticker().read() > deadlineNanos;
-        RunStore store = context.host().openStore(run.runId());
+        RunStore store = permit.wrapStore(context.host().openStore(run.runId()));
         if (lastError instanceof DiskFullException) {
             setLastError(null);
         }
@@ -431,8 +436,7 @@ final class HostedDriver implements HeapAccounts.Driver {
                 .withTeam(getTeam())
                 .withProgress(plannedJob.progress().withWaitTime(Duration.ofNanos(nowNanos - waitStartNanos)));
         jobRank = JobRank.forJob(job, nowNanos);
-        pool.recordStep(this, estimateRetainedBytes(job));
-        return pool.shouldYield(this) ? null : context.host().submitJob(job);
+        return pool.recordJob(this, estimateRetainedBytes(job)) ? context.host().submitJob(job) : null;
     }
 
     /** Returns the memory that the run holds while it waits for {@code job}. */
@@ -486,6 +490,7 @@ final class HostedDriver implements HeapAccounts.Driver {
     }
 
     private void finishRun(CloseReason reason) {
+        permit.releasePermit();
         unloadRun();
         closeOrRetry(context.heapAccounts().hasExhaustedHeap(getRunKey()) ? HEAP_EXHAUSTED : reason);
     }

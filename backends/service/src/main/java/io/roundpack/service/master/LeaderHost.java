@@ -28,7 +28,7 @@ record LeaderHost(
     @Override
     public RunStore openStore(String runId) throws IOException {
         catalog.checkSpace();
-        return catalog.openStore(runId, crashPoints);
+        return catalog.openDriverStore(runId, crashPoints);
     }
 
     @Override

@@ -42,6 +42,10 @@ public final class MasterNode implements Closeable {
     /** Most of them wait for commits, which the store writes in groups. */
     private static final int DRIVER_THREAD_COUNT = 256;
 
+    /** Leaves a quarter of the cores to the network, the store and the compiler. */
+    private static final int STEP_PERMIT_COUNT =
+            Math.max(2, Runtime.getRuntime().availableProcessors() * 3 / 4);
+
     private static final long ANNOUNCEMENT_INTERVAL_MILLIS = 200;
 
     /** docs/security.md has the same table. */
@@ -94,12 +98,18 @@ public final class MasterNode implements Closeable {
             RunWatches watches = new RunWatches();
             ScheduledExecutorService driverThreads = DaemonThreads.createPool("driver", DRIVER_THREAD_COUNT);
             resources.register(driverThreads::shutdown);
+            StepPermits stepPermits = new StepPermits(STEP_PERMIT_COUNT, Ticker.systemTicker());
+            ScheduledExecutorService permitTimer = DaemonThreads.createPool("step-permits", 1);
+            resources.register(permitTimer::shutdown);
+            var unusedTimer = permitTimer.scheduleWithFixedDelay(
+                    stepPermits::grantPermits, 0, StepPermits.LEASE_TIME.toMillis() / 2, TimeUnit.MILLISECONDS);
             DriverContext context = new DriverContext(
                     new LeaderHost(catalog, batchMaster, function.getCodeVersion(), metrics, watches, crashPoints),
                     function,
                     new TrialProcess(
                             options.runs().trialCommand(), options.runs().getRunHeapBytes()),
                     resources.register(new HeapAccounts()),
+                    stepPermits,
                     Ticker.systemTicker(),
                     (delay, action) -> {
                         var unusedFuture = driverThreads.schedule(action, delay.toNanos(), TimeUnit.NANOSECONDS);

@@ -85,8 +85,8 @@ class AccessTest {
             "GetRunDefinition",
             "WatchRun",
             "ReadBlobs");
-    private static final Set<String> CLIENT_CALLS =
-            Set.of("GetMasterStatus", "GetLeaderStatus", "SubmitRun", "SubmitRunInParts", "ListRuns", "ListWorkers", "RunJob");
+    private static final Set<String> CLIENT_CALLS = Set.of(
+            "GetMasterStatus", "GetLeaderStatus", "SubmitRun", "SubmitRunInParts", "ListRuns", "ListWorkers", "RunJob");
 
     @AutoClose
     private final Socket portReservation = new Socket();

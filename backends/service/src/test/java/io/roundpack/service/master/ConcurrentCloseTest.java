@@ -130,6 +130,7 @@ class ConcurrentCloseTest {
                 MasterFixture.createFunction(),
                 new TrialProcess(List.of(), RunPolicy.DEFAULT.getRunHeapBytes()),
                 resources.register(new HeapAccounts()),
+                new StepPermits(Integer.MAX_VALUE, Ticker.systemTicker()),
                 Ticker.systemTicker(),
                 (delay, action) -> {
                     var unused = threads.schedule(action, delay.toNanos(), TimeUnit.NANOSECONDS);

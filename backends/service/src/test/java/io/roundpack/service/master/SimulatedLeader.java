@@ -71,6 +71,7 @@ final class SimulatedLeader implements DriverHost, AutoCloseable {
                 function,
                 new TrialProcess(List.of(), 0),
                 new HeapAccounts(),
+                new StepPermits(Integer.MAX_VALUE, cluster.getTicker()),
                 cluster.getTicker(),
                 (delay, action) -> cluster.scheduleAction(delay, () -> runOnCore(action)),
                 random);

@@ -38,6 +38,7 @@ final class ReplicatedRunStore implements RunStore {
     private final PackFetcher fetcher;
     private final ClusterClock clock;
     private final CrashPoints crashPoints;
+    private final boolean confirmsLeadership;
     /** Uncommitted packs that are on a majority of that version of the members. A local file alone does not show that. */
     private final Map<PackId, Long> listVersionByPack = new ConcurrentHashMap<>();
 
@@ -48,7 +49,8 @@ final class ReplicatedRunStore implements RunStore {
             PackReplicator replicator,
             PackFetcher fetcher,
             ClusterClock clock,
-            CrashPoints crashPoints) {
+            CrashPoints crashPoints,
+            boolean confirmsLeadership) {
         this.runNumber = runNumber;
         this.log = log;
         this.store = store;
@@ -56,6 +58,7 @@ final class ReplicatedRunStore implements RunStore {
         this.replicator = replicator;
         this.clock = clock;
         this.crashPoints = crashPoints;
+        this.confirmsLeadership = confirmsLeadership;
     }
 
     @Override
@@ -135,7 +138,10 @@ final class ReplicatedRunStore implements RunStore {
 
     @Override
     public int countCommits() throws IOException {
-        return log.readCurrentState().getRun(runNumber).rounds().size();
+        CatalogState state = confirmsLeadership
+                ? log.readCurrentState()
+                : log.getLeadership().getState();
+        return state.getRun(runNumber).rounds().size();
     }
 
     @Override

@@ -30,7 +30,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * The runs of a cluster. Every method except {@link #peekRun} and those on tombstones is linearizable, and may be repeated after a failure.
+ * The runs of a cluster. Every method except {@link #peekRun}, {@link #openDriverStore} and those on tombstones is linearizable, and may be repeated after a failure.
  * Concurrent calls share their writes and round trips. Under overload a call waits; it throws {@link
  * NotLeaderException} only if this master does not lead, or stops leading. A method that needs an existing run rejects
  * an unknown id with {@link Reason#RUN_NOT_OPEN}.
@@ -182,8 +182,27 @@ public final class RunCatalog {
     }
 
     public RunStore openStore(String runId, CrashPoints crashPoints) throws IOException {
+        return createStore(runId, crashPoints, /* confirmsLeadership= */ true);
+    }
+
+    /**
+     * Like {@link #openStore}, but its reads take no round trip, so a leader that has been replaced may return an earlier state. That
+     * suffices for a driver: it acts only through commands, which such a leader cannot commit.
+     */
+    public RunStore openDriverStore(String runId, CrashPoints crashPoints) throws IOException {
+        return createStore(runId, crashPoints, /* confirmsLeadership= */ false);
+    }
+
+    private RunStore createStore(String runId, CrashPoints crashPoints, boolean confirmsLeadership) throws IOException {
         return new ReplicatedRunStore(
-                getHeader(runId).getRunNumber(), log, store, replicator, fetcher, clock, crashPoints);
+                getHeader(runId).getRunNumber(),
+                log,
+                store,
+                replicator,
+                fetcher,
+                clock,
+                crashPoints,
+                confirmsLeadership);
     }
 
     /** Returns the run that has the id of {@code header} afterwards, which a concurrent call may have created. */
