@@ -100,7 +100,19 @@ public final class StayRows {
         return new ItemOrigins(origins, hostTypes);
     }
 
-    double getMoveCost() {
+    /** Returns the number of items that {@code patterns} move. Only the first pattern that claims an origin gets it. */
+    public int countMoves(List<Pattern> patterns) {
+        BitSet claimed = new BitSet();
+        int moveCount = 0;
+        for (Pattern pattern : patterns) {
+            int origin = findOrigin(pattern);
+            moveCount += pattern.size() - countStayingItems(pattern, claimed.get(origin) ? NO_ORIGIN : origin);
+            claimed.set(origin);
+        }
+        return moveCount;
+    }
+
+    public double getMoveCost() {
         return moveCost;
     }
 

@@ -19,13 +19,14 @@ public final class HostPrices {
     /** Below a region, a missing host delays the proof, so the first rounds must already reach the last ones. */
     private static final Schedule NIGHT_SCHEDULE = new Schedule(1000, 1.15, 2, 10_000);
 
+    private static final double SHARDS_PER_GROWTH = 14;
+
     /** With fewer item types, the shards are far faster without a bonus, and few moves are easy to find later. */
     private static final int MIN_TYPE_COUNT = 1000;
 
-    /** After this many stalled rounds, the shards of a dense region also try the sequential fill, which moves every item. */
-    private static final int MAX_DENSE_STALLED_COUNT = 5;
+    private static final int MAX_NIGHT_HOST_TYPE_COUNT = 200;
 
-    /** After this many, which include two with the whole instance as one shard, the heuristics that ignore moves start. */
+    /** After this many stalled rounds, which include two with the whole instance as one shard, the heuristics that ignore moves start. */
     private static final int MAX_EXCLUSIVE_STALLED_COUNT = 10;
 
     private HostPrices() {}
@@ -47,22 +48,24 @@ public final class HostPrices {
         return region.getHostPrice() > 0 && region.getStalledRoundCount() < MAX_EXCLUSIVE_STALLED_COUNT;
     }
 
-    /** Below a region, a dense night starts with the opening round, and one with costs keeps its dives. */
+    /** Below a region, a dense night starts with the opening round, and one with costs or many host types needs the other heuristics. */
     static double selectFirstPrice(RootTypes rootTypes, ProblemRecord problem, int objective) {
         PackingNode root = rootTypes.getNode();
         boolean startsNear = PlanningContext.isRegion(root, problem.getParameters())
-                || !(isDense(root, objective) || root.getHosts().getSupply().hasCosts());
+                || (!isDense(root, objective)
+                        && !root.getHosts().getSupply().hasCosts()
+                        && root.getHosts().getTypeCount() <= MAX_NIGHT_HOST_TYPE_COUNT);
         return startsNear && mayStay(rootTypes, problem) ? selectSchedule(root, problem).firstPrice : 0;
     }
 
-    /** @param stalledRoundCount includes the round that had {@code price} and ended with {@code objective} */
+    /** A round of many shards is short, and they gain all that a price allows at once. So it counts for several rounds. */
     static double selectNextPrice(
-            PackingNode root, ProblemRecord problem, double price, int objective, int stalledRoundCount) {
-        if (stalledRoundCount >= MAX_DENSE_STALLED_COUNT && isDense(root, objective)) {
-            return 0;
-        }
+            PackingNode root, ProblemRecord problem, double price, boolean hasStalled, int shardCount) {
         Schedule schedule = selectSchedule(root, problem);
-        return Math.min(schedule.maxPrice, price * (stalledRoundCount > 0 ? schedule.stalledGrowth : schedule.growth));
+        double growth = StrictMath.pow(schedule.growth, Math.max(1, shardCount / SHARDS_PER_GROWTH));
+        return Math.min(
+                schedule.maxPrice,
+                price * (hasStalled ? schedule.stalledGrowth : Math.min(growth, schedule.stalledGrowth)));
     }
 
     private static Schedule selectSchedule(PackingNode root, ProblemRecord problem) {

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Places the items of one shard anew, and prices them. A new placement with as many hosts replaces the old one too: a dive leaves
  * the fraction of a host that it has gained in its last hosts, whose waste then takes them to a shard with those of other dives.
+ * If moves have a cost, that fraction must be worth them.
  */
 final class ShardSearch {
     /** From this number of items per host on, local search beats the LP. */
@@ -35,7 +36,15 @@ final class ShardSearch {
     private static final long MIN_LP_WORK_PER_TYPE = 60_000;
 
     private static final double REMOVAL_BUDGET_SHARE = 0.1;
-    private static final double NEAR_REMOVAL_BUDGET_SHARE = 0.6;
+    /** A shard that moves more of its items has been filled, and has nothing to lose by another fill. */
+    private static final double MAX_NEAR_MOVE_SHARE = 0.8;
+
+    private static final double NEAR_REMOVAL_BUDGET_SHARE = 0.4;
+    private static final double FILL_BUDGET_SHARE = 0.75;
+
+    /** In moves. It is far below what a fill moves, so that the first rounds accept one for two hosts, and later ones for one. */
+    private static final double FILL_COST = 450;
+
     private static final double LP_BUDGET_SHARE = 0.35;
     private static final double COLD_STEP_SIZE = 0.5;
     private static final double WARM_STEP_SIZE = 0.05;
@@ -44,6 +53,9 @@ final class ShardSearch {
     private static final int WARM_ITERATION_COUNT = 90;
 
     private static final int COLUMNS_PER_TYPE = 8;
+
+    /** In hosts. Less waste does not take a host to the shards that collect it. */
+    private static final double MIN_COLLECTED_WASTE = 0.1;
 
     /** Without an LP, the price of a dimension grows with this power of its total demand. */
     private static final int VOLUME_EXPONENT = 16;
@@ -84,8 +96,26 @@ final class ShardSearch {
         WarmStart solution = solveLp(startPrices, budget.createSlice((long) (LP_BUDGET_SHARE * budget.getRemaining())));
         prices = solution.copyPrices();
         thresholds = solution.copyThresholds();
-        offerPlacement(PacedDive.findPlacement(node, solution, stays, random, budget));
-        estimate = solution.computeObjective(node);
+        List<Pattern> candidate = PacedDive.findPlacement(node, solution, stays, random, budget);
+        if (stays == null) {
+            offerPlacement(candidate);
+            estimate = solution.computeObjective(node);
+            return;
+        }
+        if (computeObjective(candidate) < computeObjective(hosts)
+                || computeScore(candidate, stays) < computeScore(hosts, stays)) {
+            offerPlacement(candidate);
+        }
+        estimate = computeScore(hosts, stays);
+    }
+
+    /** Returns the cost of the moves of {@code patterns}, less the waste that a later shard can collect, in hosts. */
+    private double computeScore(List<Pattern> patterns, StayRows rows) {
+        return rows.getMoveCost() * rows.countMoves(patterns)
+                - patterns.stream()
+                        .mapToDouble(this::computeWaste)
+                        .filter(waste -> waste > MIN_COLLECTED_WASTE)
+                        .reduce(0, Double::sum);
     }
 
     /** The LP prices an added host like any other, so a dive keeps it, although it makes all existing hosts count. */
@@ -114,12 +144,8 @@ final class ShardSearch {
     /** The overload search spreads the free room over all hosts. Once no host can be saved, a fill collects it in a few. */
     private void runLocalSearch(WorkBudget budget) {
         int lowerBound = computeVolumeBound();
-        if (stays != null) {
-            // A fill would move every item.
-            NearSearch search = new NearSearch(node, stays.getOrigins(), random);
-            offerPlacement(search.removeHosts(hosts, Math.max(1, lowerBound), budget.createSlice((long)
-                    (NEAR_REMOVAL_BUDGET_SHARE * budget.getRemaining()))));
-            offerPlacement(search.drainHost(hosts, budget));
+        if (stays != null && stays.countMoves(hosts) <= MAX_NEAR_MOVE_SHARE * node.countItems()) {
+            runNearSearch(Math.max(1, lowerBound), stays, budget);
             return;
         }
         LocalSearch.reduceHosts(node, hosts, lowerBound, random.nextLong(), budget)
@@ -128,6 +154,27 @@ final class ShardSearch {
             // A target that cannot be reached makes the fill waste nothing before its last hosts.
             offerPlacement(LocalSearch.fillHosts(node, Math.max(1, lowerBound - 1), random, budget));
         }
+    }
+
+    /** A fill moves every item, but reaches far fewer hosts where a host must hold only the smallest items of each size. */
+    private void runNearSearch(int lowerBound, StayRows rows, WorkBudget budget) {
+        NearSearch search = new NearSearch(node, rows.getOrigins(), random);
+        offerPlacement(search.removeHosts(
+                hosts, lowerBound, budget.createSlice((long) (NEAR_REMOVAL_BUDGET_SHARE * budget.getRemaining()))));
+        double maxFillObjective = computeObjective(hosts)
+                - Math.max(
+                        1,
+                        FILL_COST
+                                * rows.getMoveCost()
+                                * node.getHosts().getSupply().getMeanCost());
+        if (lowerBound <= maxFillObjective) {
+            List<Pattern> filled = LocalSearch.fillHosts(
+                    node, lowerBound, random, budget.createSlice((long) (FILL_BUDGET_SHARE * budget.getRemaining())));
+            if (computeObjective(filled) <= maxFillObjective) {
+                hosts = filled;
+            }
+        }
+        offerPlacement(search.drainHost(hosts, budget));
     }
 
     private int computeVolumeBound() {

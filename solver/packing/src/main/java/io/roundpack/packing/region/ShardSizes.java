@@ -37,6 +37,7 @@ final class ShardSizes {
     /** The bounds of a region take the other slots. A large shard that lacked their share of the work would gain nothing. */
     private static final double REGION_SLOT_SHARE = 0.7;
 
+    private static final int NEAR_SEED_COUNT = 4;
     private static final int GROWTH_PERIOD = 5;
 
     private ShardSizes() {}
@@ -71,7 +72,20 @@ final class ShardSizes {
                 itemCount, slotCount, budget, context.parameters().getMinShardItemCount(), selectGrowth(context));
     }
 
-    /** Further seeds of a shard gain next to nothing, and the round waits for the slowest of them. See journal/shards.md. */
+    /**
+     * As {@link #countShards(PlanningContext, int, int, long)}, for the first pass of a region from its current hosts. Its
+     * shards are as large as the budget allows: an item that leaves its origin for lack of a partner rarely returns.
+     */
+    static int countFirstShards(PlanningContext context, int itemCount, long budget) {
+        return countShards(itemCount, 1, budget, context.parameters().getMinShardItemCount(), 1);
+    }
+
+    /** The best of several seeds has fewer moves. See journal/near-incumbents.md. */
+    static int countNearTasks(PlanningContext context, int shardCount, int slotCount) {
+        return Math.max(countTasks(context, shardCount, slotCount), Math.min(slotCount, NEAR_SEED_COUNT * shardCount));
+    }
+
+    /** Without a cost for moves, further seeds of a shard gain next to nothing, and the round waits for the slowest of them. See journal/shards.md. */
     static int countTasks(PlanningContext context, int shardCount, int slotCount) {
         return Math.max(shardCount, context.limitSlots(slotCount, MAX_SHARD_COUNT));
     }

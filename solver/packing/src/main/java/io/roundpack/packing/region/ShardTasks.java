@@ -89,14 +89,19 @@ public final class ShardTasks implements TaskKind {
         List<PricedHost> unpriced =
                 hosts.stream().filter(host -> !host.isPriced()).toList();
         int itemCount = PricedHost.countItems(unpriced.isEmpty() ? hosts : unpriced);
-        int shardCount = ShardSizes.countShards(context, itemCount, slotCount, round.getBudget());
+        boolean isNearRegion = start.hostPrice > 0 && PlanningContext.isRegion(context.root(), context.parameters());
+        int shardCount = isNearRegion && !unpriced.isEmpty()
+                ? ShardSizes.countFirstShards(context, itemCount, round.getBudget())
+                : ShardSizes.countShards(context, itemCount, slotCount, round.getBudget());
         HostPartitioner partitioner =
                 new HostPartitioner(instance, new SeededRandom(context.limits().round()));
         List<List<PricedHost>> shards = unpriced.isEmpty()
                 ? partitioner.clusterHosts(hosts, shardCount, regionLp.apply(context.hints()))
                 : partitioner.stratifyHosts(unpriced, shardCount);
         shards = shards.subList(0, Math.min(slotCount, shards.size()));
-        int taskCount = ShardSizes.countTasks(context, shards.size(), slotCount);
+        int taskCount = isNearRegion
+                ? ShardSizes.countNearTasks(context, shards.size(), slotCount)
+                : ShardSizes.countTasks(context, shards.size(), slotCount);
         List<SortedMap<Integer, HostQuotas.Quota>> quotas =
                 HostQuotas.divideHosts(instance.getHostSupply(), hosts, shards);
         boolean mayPinItems = mayPinItems(context.root(), record);
@@ -236,8 +241,8 @@ public final class ShardTasks implements TaskKind {
         int stalledRoundCount = hasStalled ? hints.getRegion().getStalledRoundCount() + 1 : 0;
         double hostPrice = start.hostPrice;
         if (hasSearchedAllHosts(hints)) {
-            hostPrice = HostPrices.selectNextPrice(
-                    rootTypes.getNode(), record, hostPrice, solution.objective(), stalledRoundCount);
+            hostPrice =
+                    HostPrices.selectNextPrice(rootTypes.getNode(), record, hostPrice, hasStalled, bestOutputs.size());
         }
         SearchHints next = hints.toBuilder()
                 .setStalledWork(hints.getStalledWork() + work)

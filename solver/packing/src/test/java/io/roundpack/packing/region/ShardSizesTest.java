@@ -16,6 +16,7 @@ import io.roundpack.search.WorkBudget;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ShardSizesTest {
     @ParameterizedTest
@@ -29,14 +30,32 @@ class ShardSizesTest {
     @CsvSource({"5, 8, false, 8", "5, 400, false, 40", "50, 400, false, 50", "5, 400, true, 400"})
     void furtherSeedsUseOnlyTheSlotsOfAFullRound(
             int shardCount, int slotCount, boolean usesAllWorkers, int expectedCount) {
-        PlanningContext context = new PlanningContext(
+        assertThat(ShardSizes.countTasks(createContext(slotCount, usesAllWorkers), shardCount, slotCount))
+                .isEqualTo(expectedCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, 8, 8", "5, 400, 40", "40, 100, 100", "40, 400, 160"})
+    void shardsWithACostForMovesGetSeveralSeeds(int shardCount, int slotCount, int expectedCount) {
+        assertThat(ShardSizes.countNearTasks(createContext(slotCount, false), shardCount, slotCount))
+                .isEqualTo(expectedCount);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {32, 400})
+    void moreSlotsDoNotShrinkTheShardsOfTheFirstPass(int slotCount) {
+        assertThat(ShardSizes.countFirstShards(
+                        createContext(slotCount, false), 100_000, 3 * WorkBudget.UNITS_PER_SECOND))
+                .isEqualTo(16);
+    }
+
+    private static PlanningContext createContext(int slotCount, boolean usesAllWorkers) {
+        return new PlanningContext(
                 new RootTypes(new Instance(new long[] {1}, new long[][] {{1}})).getNode(),
                 SolverParameters.newBuilder().setUseAllWorkers(usesAllWorkers).build(),
                 new SearchState(new Solution(1, ByteString.EMPTY), 1, ByteString.EMPTY),
                 SearchHints.getDefaultInstance(),
                 new FrontierSummary(1000, List.of()),
                 new RoundLimits(1, slotCount, 1, 1));
-
-        assertThat(ShardSizes.countTasks(context, shardCount, slotCount)).isEqualTo(expectedCount);
     }
 }
