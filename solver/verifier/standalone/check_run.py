@@ -273,6 +273,8 @@ def check_placement(instance, rows):
         host, group = host_by_name[vm["name"]], vm.get("affinity_group")
         vms_by_host[host].append(vm)
         rules.check_accepted(vm, host)
+        may_end = host in vm.get("placement_hosts", [host]) or host not in rules.labels_by_host
+        check_condition(may_end, f"VM {vm['name']!r} must not end on host {host!r}, because of its placement_hosts")
         if group is not None:
             check_condition(host_by_group.setdefault(group, host) == host, f"affinity group {group!r} is split")
         if vm.get("pinned"):
@@ -487,7 +489,7 @@ def check_host_actions(instance, result, host_rows, used_hosts, target_hosts):
         expected_spare_count = get_policy_count(instance, "spare_hosts")
         check_condition(spare_count == expected_spare_count, f"hosts.csv has {spare_count} spare hosts")
         check_fields(result, {"hosts_to_add": Counter(actions.values())["add"]})
-    has_allowed_hosts = any(vm.get("allowed_hosts") for vm in instance["vms"])
+    has_allowed_hosts = any(vm.get("allowed_hosts") or vm.get("placement_hosts") for vm in instance["vms"])
     can_add_hosts = not (instance.get("hosts") or instance.get("host_types") or has_allowed_hosts)
     if result.get("outcome") == "executable" and not can_add_hosts:
         missing_hosts = sorted(host for host in actions if host not in states)

@@ -45,7 +45,10 @@ record MoveCheck(HostClusterState state, History history, MoveQueue queue) {
                     .or(() -> checkCapacity(rows, target, /* isFinal= */ false))
                     .or(() -> move.isRepair() ? Optional.empty() : checkAffinity(row, rows, target))
                     .or(() -> isFinal ? checkCapacity(rows, target, /* isFinal= */ true) : Optional.empty())
-                    .or(() -> isFinal ? checkSpread(row, target) : Optional.empty());
+                    .or(() -> isFinal ? checkSpread(row, target) : Optional.empty())
+                    .or(() -> isFinal && !row.mayEndOn(target)
+                            ? Optional.of("A member of a group of VM " + quoteText(row.id) + " rules out its target.")
+                            : Optional.empty());
             if (obstacle.isPresent()) {
                 return obstacle;
             }
@@ -140,7 +143,7 @@ record MoveCheck(HostClusterState state, History history, MoveQueue queue) {
         List<String> groups =
                 rows.stream().flatMap(row -> row.antiAffinityGroups.stream()).toList();
         return Set.copyOf(groups).size() < groups.size()
-                || rows.stream().anyMatch(row -> !row.mayRunOn(host) || state.isSplit(row))
+                || rows.stream().anyMatch(row -> !row.mayEndOn(host) || state.isSplit(row))
                 || isOverloaded(state, host);
     }
 

@@ -167,9 +167,14 @@ final class ReplanInput {
                 .map(member -> state.workload.getFailureDomain(requireNonNull(member.host)))
                 .collect(toSet());
         if (!domains.isEmpty()) {
-            builder.restrictHosts(state.workload.getCurrentHostNames().stream()
+            Set<String> hosts = state.workload.getCurrentHostNames().stream()
                     .filter(host -> !domains.contains(state.workload.getFailureDomain(host)))
-                    .collect(toSet()));
+                    .collect(toSet());
+            if (row.isPlaced() && state.workload.toleratesFailure()) {
+                builder.restrictFinalHosts(hosts);
+            } else {
+                builder.restrictHosts(hosts);
+            }
         }
     }
 
@@ -220,6 +225,7 @@ final class ReplanInput {
                     row.allowedHosts.stream().filter(hostNames::contains).collect(toSet());
             vms.add(new Vm(row.name, row.getVm().row(), demands, row.affinityGroup, row.antiAffinityGroups, null)
                     .withHostRules(row.requiredLabels, allowedHosts.isEmpty() ? row.allowedHosts : allowedHosts)
+                    .withPlacementHosts(row.placementHosts)
                     .withSpreadGroups(row.spreadGroups)
                     .withExactDemands(isRounded ? quantities : List.of()));
         }

@@ -76,9 +76,11 @@ record RestartCheck(HostClusterState state, Plan plan, Predicate<String> isOn) {
         }
     }
 
+    /** Their placement hosts bind no restart. */
     private List<Vm> listRunningVms() {
         return state.workload.getVms().stream()
                 .filter(vm -> vm.currentHost() != null && isOn.test(vm.currentHost()))
+                .map(vm -> vm.withPlacementHosts(Set.of()))
                 .toList();
     }
 

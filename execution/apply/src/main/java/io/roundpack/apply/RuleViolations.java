@@ -28,7 +28,7 @@ record RuleViolations(HostClusterState state, Function<VmRow, String> hostOfRow)
                 texts.add("Host " + quoteText(host) + " is above its usable capacity.");
             }
             rows.stream()
-                    .filter(row -> !row.mayRunOn(host))
+                    .filter(row -> !row.mayEndOn(host))
                     .forEach(row -> texts.add("VM " + quoteText(row.id) + " is on a host that its rules exclude."));
         });
         return texts;

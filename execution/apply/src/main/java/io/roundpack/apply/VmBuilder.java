@@ -20,6 +20,7 @@ final class VmBuilder {
     private Set<String> spreadGroups;
     private Set<String> requiredLabels;
     private Set<String> allowedHosts;
+    private Set<String> placementHosts;
     private boolean isPinned;
 
     VmBuilder(VmRow row) {
@@ -30,6 +31,7 @@ final class VmBuilder {
         spreadGroups = row.spreadGroups;
         requiredLabels = row.requiredLabels;
         allowedHosts = row.allowedHosts;
+        placementHosts = row.placementHosts;
         isPinned = row.isPinned;
     }
 
@@ -77,6 +79,7 @@ final class VmBuilder {
         spreadGroups = uniteSets(spreadGroups, other.spreadGroups);
         requiredLabels = uniteSets(requiredLabels, other.requiredLabels);
         restrictHosts(other.allowedHosts);
+        restrictFinalHosts(other.placementHosts);
         return this;
     }
 
@@ -89,18 +92,30 @@ final class VmBuilder {
         }
     }
 
+    /** As {@link #restrictHosts}, but a restart may still use the others. It requires that a failure must be tolerated. */
+    void restrictFinalHosts(Set<String> hosts) {
+        placementHosts = placementHosts.isEmpty()
+                ? hosts
+                : hosts.isEmpty() ? placementHosts : intersectHosts(placementHosts, hosts);
+    }
+
     private static Set<String> uniteSets(Set<String> first, Set<String> second) {
         return first.containsAll(second) ? first : Sets.union(first, second);
     }
 
-    /** An empty set would allow all hosts, so a VM that loses all keeps its present one. */
     @CanIgnoreReturnValue
     VmBuilder retainAllowedHosts(Set<String> hosts) {
-        if (!hosts.containsAll(allowedHosts)) {
-            Set<String> commonHosts = Sets.intersection(allowedHosts, hosts);
-            allowedHosts = !commonHosts.isEmpty() ? commonHosts : host == null ? allowedHosts : Set.of(host);
-        }
+        allowedHosts = intersectHosts(allowedHosts, hosts);
         return this;
+    }
+
+    /** An empty set would allow all hosts, so a VM that loses all keeps its present one. */
+    private Set<String> intersectHosts(Set<String> ownHosts, Set<String> hosts) {
+        if (hosts.containsAll(ownHosts)) {
+            return ownHosts;
+        }
+        Set<String> commonHosts = Sets.intersection(ownHosts, hosts);
+        return !commonHosts.isEmpty() ? commonHosts : host == null ? ownHosts : Set.of(host);
     }
 
     /** Adds the copy to the list of its kind. */
@@ -119,7 +134,9 @@ final class VmBuilder {
                     requiredLabels,
                     allowedHosts,
                     spreadGroups,
-                    vm.id()));
+                    vm.id(),
+                    placementHosts,
+                    /* stoppedRow= */ null));
         } else {
             UnplannedVm vm = row.getUnplannedVm();
             unplannedVms.add(new UnplannedVm(

@@ -23,6 +23,7 @@ final class VmRow {
     final Set<String> spreadGroups;
     final Set<String> requiredLabels;
     final Set<String> allowedHosts;
+    final Set<String> placementHosts;
     final boolean isPinned;
 
     private final Workload workload;
@@ -43,6 +44,7 @@ final class VmRow {
         spreadGroups = vm.spreadGroups();
         requiredLabels = vm.requiredLabels();
         allowedHosts = vm.allowedHosts();
+        placementHosts = vm.placementHosts();
         isPinned = vm.pinned();
     }
 
@@ -58,6 +60,7 @@ final class VmRow {
         spreadGroups = vm.spreadGroups();
         requiredLabels = vm.requiredLabels();
         allowedHosts = vm.allowedHosts();
+        placementHosts = Set.of();
         isPinned = vm.pinned();
     }
 
@@ -107,6 +110,11 @@ final class VmRow {
         return isPlaced()
                 ? workload.acceptsVm(hostIndex, index)
                 : workload.acceptsUnplannedVm(hostIndex, getUnplannedVm());
+    }
+
+    /** As {@link #mayRunOn}, for its final host. */
+    boolean mayEndOn(String hostName) {
+        return mayRunOn(hostName) && (placementHosts.isEmpty() || placementHosts.contains(hostName));
     }
 
     /** Returns its exact demand at the resource's scale. That of an agent is 0, because its host's capacity excludes it. */

@@ -36,6 +36,7 @@ final class AssignmentCheck {
             boolean isPinned = rules.getPinnedHost(item) != Workload.NO_HOST;
             if (!isOpenHost(host)
                     || rules.getType(host) != placement.getTypeOfHost(placement.getHostOfItem(item))
+                    || !rules.mayEndOn(item, host)
                     || (isPinned && host != rules.getPinnedHost(item))) {
                 return Optional.of(new MisassignedItem(item));
             }

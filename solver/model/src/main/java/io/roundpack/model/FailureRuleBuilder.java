@@ -65,7 +65,8 @@ final class FailureRuleBuilder {
                 spreadGroups,
                 ImmutableIntArray.copyOf(workload.computePinnedItemHosts()),
                 ImmutableIntArray.copyOf(
-                        IntStream.range(0, instance.getItemCount()).filter(workload::isStoppedItem)));
+                        IntStream.range(0, instance.getItemCount()).filter(workload::isStoppedItem)),
+                workload.listConfinedItems());
     }
 
     /** Hosts of one size have equal capacities in the instance, whatever their types. */

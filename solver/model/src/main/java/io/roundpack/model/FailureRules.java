@@ -2,6 +2,7 @@ package io.roundpack.model;
 
 import static java.util.stream.Collectors.groupingBy;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.primitives.ImmutableIntArray;
 import com.google.common.primitives.ImmutableLongArray;
@@ -10,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
@@ -27,6 +29,7 @@ public final class FailureRules {
     private final ImmutableIntArray pinnedHosts;
     private final BitSet stoppedItems = new BitSet();
     private final Map<Integer, ImmutableIntArray> hostsByType = new HashMap<>();
+    private final ImmutableMap<Integer, IndexSet> finalHostsByItem;
     private final int domainCount;
     private final int existingHostCount;
 
@@ -46,13 +49,16 @@ public final class FailureRules {
      * @param spreadGroups the ids of the conflict groups whose items need distinct domains, and which a restart ignores
      * @param pinnedHosts for each item its pinned host, or {@link Workload#NO_HOST}
      * @param stoppedItems the unpinned items that do not run
+     * @param finalHostsByItem for some items, the only listed hosts on which they may be placed. That does not bind their restarts
      */
     public FailureRules(
             List<ListedHost> hosts,
             ImmutableLongArray addedRestartCapacities,
             Set<Integer> spreadGroups,
             ImmutableIntArray pinnedHosts,
-            ImmutableIntArray stoppedItems) {
+            ImmutableIntArray stoppedItems,
+            Map<Integer, IndexSet> finalHostsByItem) {
+        this.finalHostsByItem = ImmutableMap.copyOf(new TreeMap<>(finalHostsByItem));
         stoppedItems.forEach(this.stoppedItems::set);
         this.hosts = List.copyOf(hosts);
         this.addedRestartCapacities = addedRestartCapacities;
@@ -88,6 +94,13 @@ public final class FailureRules {
                 || (toleratesFailure() && addedRestartCapacities.length() != instance.getDimensionCount())) {
             throw new IllegalArgumentException("The failure rules must have " + instance.getItemCount()
                     + " pinnedHosts, and " + instance.getDimensionCount() + " restart capacities or none.");
+        }
+        if (finalHostsByItem.entrySet().stream()
+                .anyMatch(entry -> entry.getKey() < 0
+                        || entry.getKey() >= instance.getItemCount()
+                        || entry.getValue().findNext(hosts.size()) >= 0)) {
+            throw new IllegalArgumentException("finalHostsByItem must have only items below " + instance.getItemCount()
+                    + " and hosts below " + hosts.size() + ".");
         }
         int[] hostCounts = new int[supply.getTypeCount()];
         int minType = hostCounts.length == 1 ? HostSupply.UNLIMITED_TYPE : 1;
@@ -189,6 +202,17 @@ public final class FailureRules {
     /** Returns the host on which {@code item} must be, or {@link Workload#NO_HOST}. A pinned item needs no restart. */
     public int getPinnedHost(int item) {
         return pinnedHosts.get(item);
+    }
+
+    /** Returns the listed hosts on which an item may be placed, by ascending item, for those that may restart on more. */
+    public Map<Integer, IndexSet> getFinalHostsByItem() {
+        return finalHostsByItem;
+    }
+
+    /** Returns whether {@link #getFinalHostsByItem} admit {@code item} on {@code host}. An added host admits every item. */
+    public boolean mayEndOn(int item, int host) {
+        IndexSet finalHosts = finalHostsByItem.isEmpty() ? null : finalHostsByItem.get(item);
+        return finalHosts == null || host >= hosts.size() || finalHosts.contains(host);
     }
 
     /** Returns whether {@code item} only holds storage. It needs no restart, and its conflict groups hinder none. */

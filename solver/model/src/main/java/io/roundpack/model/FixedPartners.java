@@ -43,7 +43,7 @@ final class FixedPartners {
     }
 
     /** Returns {@code vm} without the blocked hosts, unless no other is left. It may stay in its present failure domain. */
-    Vm restrictVm(Vm vm) {
+    Vm restrictVm(Vm vm, boolean toleratesFailure) {
         if (vm.pinned()
                 || !hasPartner(vm.antiAffinityGroups(), vm.spreadGroups())
                 || !hostsByName.keySet().containsAll(vm.allowedHosts())) {
@@ -51,7 +51,8 @@ final class FixedPartners {
         }
         Host currentHost = hostsByName.get(vm.currentHost());
         List<Host> candidates = hosts.stream()
-                .filter(host -> host.acceptsVms() && host.meetsRules(Set.of(), vm.allowedHosts()))
+                .filter(host ->
+                        host.acceptsVms() && host.meetsRules(Set.of(), vm.allowedHosts()) && vm.mayEndOn(host.name()))
                 .toList();
         Set<String> names = candidates.stream()
                 .filter(host -> !blocksHost(
@@ -62,6 +63,6 @@ final class FixedPartners {
                         host))
                 .map(Host::name)
                 .collect(toSet());
-        return names.isEmpty() || names.size() == candidates.size() ? vm : vm.withHostRules(vm.requiredLabels(), names);
+        return names.isEmpty() || names.size() == candidates.size() ? vm : vm.confineTo(names, toleratesFailure);
     }
 }

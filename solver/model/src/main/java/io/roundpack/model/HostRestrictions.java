@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
@@ -55,11 +56,18 @@ final class HostRestrictions {
         return findHosts(new Rules(vm.requiredLabels(), vm.allowedHosts(), listMinCapacities(vm)));
     }
 
-    /** Returns the hosts that accept all of {@code vms}, which is not empty. */
-    IndexSet findCommonHosts(List<Vm> vms) {
-        IndexSet hosts = findHosts(vms.get(0));
+    /** Returns those of {@link #findHosts} that are among the VM's placement hosts. */
+    IndexSet findFinalHosts(Vm vm) {
+        return vm.placementHosts().isEmpty()
+                ? findHosts(vm)
+                : internSet(findHosts(vm).intersect(findHosts(new Rules(Set.of(), vm.placementHosts(), List.of()))));
+    }
+
+    /** Returns the hosts that {@code finder} returns for all of {@code vms}, which is not empty. */
+    static IndexSet findCommonHosts(List<Vm> vms, Function<Vm, IndexSet> finder) {
+        IndexSet hosts = finder.apply(vms.get(0));
         for (Vm vm : vms.subList(1, vms.size())) {
-            hosts = hosts.intersect(findHosts(vm));
+            hosts = hosts.intersect(finder.apply(vm));
         }
         return hosts;
     }
@@ -114,13 +122,16 @@ final class HostRestrictions {
         for (MinCapacity capacity : rules.minCapacities()) {
             hosts = hosts.intersect(hostsByMinCapacity.computeIfAbsent(capacity, this::computeHosts));
         }
-        return interner.computeIfAbsent(hosts, key -> key);
+        return internSet(hosts);
     }
 
     private IndexSet computeHosts(MinCapacity capacity) {
-        return interner.computeIfAbsent(
-                allHosts.filter(host -> getCapacity(host, capacity.dimension()).compareTo(capacity.quantity()) >= 0),
-                key -> key);
+        return internSet(
+                allHosts.filter(host -> getCapacity(host, capacity.dimension()).compareTo(capacity.quantity()) >= 0));
+    }
+
+    private IndexSet internSet(IndexSet hosts) {
+        return interner.computeIfAbsent(hosts, key -> key);
     }
 
     private BigDecimal getCapacity(int host, int dimension) {

@@ -9,6 +9,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import io.roundpack.records.packing.FailureRulesRecord;
+import io.roundpack.records.packing.FinalHostsRecord;
 import io.roundpack.records.packing.ItemRecord;
 import io.roundpack.records.packing.PlacementRecord;
 import io.roundpack.records.packing.ProblemRecord;
@@ -63,10 +64,21 @@ public final class PackingRecords {
         }
         IntStream.range(0, itemCount).map(rules::getPinnedHost).forEach(record::addPinnedHosts);
         IntStream.range(0, itemCount).filter(rules::isStopped).forEach(record::addStoppedItems);
+        Map<IndexSet, FinalHostsRecord.Builder> recordsByHosts = new HashMap<>();
+        rules.getFinalHostsByItem()
+                .forEach((item, hosts) -> recordsByHosts
+                        .computeIfAbsent(
+                                hosts, key -> record.addFinalHostsBuilder().addAllHosts(Ints.asList(key.toArray())))
+                        .addItems(item));
         return record.build();
     }
 
     private static FailureRules toFailureRules(FailureRulesRecord record) {
+        Map<Integer, IndexSet> finalHostsByItem = new HashMap<>();
+        for (FinalHostsRecord finalHosts : record.getFinalHostsList()) {
+            IndexSet hosts = IndexSet.of(Ints.toArray(finalHosts.getHostsList()));
+            finalHosts.getItemsList().forEach(item -> finalHostsByItem.put(item, hosts));
+        }
         return new FailureRules(
                 record.getHostsList().stream()
                         .map(host -> new FailureRules.ListedHost(
@@ -78,7 +90,8 @@ public final class PackingRecords {
                 ImmutableLongArray.copyOf(record.getAddedRestartCapacitiesList()),
                 Set.copyOf(record.getSpreadGroupsList()),
                 ImmutableIntArray.copyOf(record.getPinnedHostsList()),
-                ImmutableIntArray.copyOf(record.getStoppedItemsList()));
+                ImmutableIntArray.copyOf(record.getStoppedItemsList()),
+                finalHostsByItem);
     }
 
     public static Instance toInstance(ProblemRecord record) {

@@ -32,7 +32,7 @@ public final class Placement {
     /** The placement has no {@link HostAssignment} although the instance has {@link FailureRules}, or the reverse. */
     public record MismatchedAssignment() implements Violation {}
 
-    /** The assigned host of {@code item} accepts no items, has another type than in the placement, or is not its pinned one. */
+    /** The assigned host of {@code item} accepts no items, has another type than in the placement, or is not its pinned one or one of its final hosts. */
     public record MisassignedItem(int item) implements Violation {}
 
     /** Two items of one spread group share a failure domain. */

@@ -157,7 +157,14 @@ public final class Plan {
             }
         }
         for (int vmIndex = 0; vmIndex < hostByVm.size(); vmIndex++) {
-            if (!workload.acceptsVm(workload.findHostIndex(hostByVm.get(vmIndex)), vmIndex)) {
+            int host = workload.findHostIndex(hostByVm.get(vmIndex));
+            if (host != Workload.NO_HOST && !workload.getVms().get(vmIndex).mayEndOn(hostByVm.get(vmIndex))) {
+                throw new BadInputException(
+                        "VM " + quoteText(workload.getVms().get(vmIndex).name()) + " is on "
+                                + quoteText(hostByVm.get(vmIndex))
+                                + ", which a member of its groups outside the plan rules out.");
+            }
+            if (!workload.acceptsVm(host, vmIndex)) {
                 throw new BadInputException(
                         "VM " + quoteText(workload.getVms().get(vmIndex).name()) + " is on "
                                 + quoteText(hostByVm.get(vmIndex))

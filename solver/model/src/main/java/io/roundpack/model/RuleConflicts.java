@@ -25,7 +25,9 @@ final class RuleConflicts {
     private final HostSizes sizes;
     private final HostRestrictions restrictions;
     private final List<List<Vm>> vmsByItem;
+    /** Those on which it may end. */
     private final List<IndexSet> hostsByItem;
+
     private final int[] pinnedHosts;
     private final IndexSet openHosts;
     private final Map<List<Resource>, long[]> capacitiesBySize = new IdentityHashMap<>();
@@ -54,9 +56,15 @@ final class RuleConflicts {
     /**
      * Checks the rules.
      *
+     * @param restartHostsByItem the hosts on which each item may restart
      * @throws BadInputException if they contradict each other or the hosts
      */
-    void checkRules(List<UnplannedVm> unplannedVms, int minHostCount, boolean toleratesFailure, boolean isObservation) {
+    void checkRules(
+            List<UnplannedVm> unplannedVms,
+            List<IndexSet> restartHostsByItem,
+            int minHostCount,
+            boolean toleratesFailure,
+            boolean isObservation) {
         if (!hosts.isEmpty() && minHostCount > openHosts.size()) {
             problems.add("--min-hosts (" + minHostCount + ") exceeds the number of hosts that accept VMs ("
                     + openHosts.size() + (openHosts.isEmpty() ? "" : ": " + formatHosts(openHosts))
@@ -73,7 +81,9 @@ final class RuleConflicts {
         FailureRuleConflicts failureRules = new FailureRuleConflicts(this, hosts, vmsByItem);
         problems.addAll(failureRules.checkSpreadGroups(unplannedVms, isObservation));
         if (toleratesFailure && !isObservation) {
-            problems.addAll(failureRules.checkRestarts(pinnedHosts));
+            RuleConflicts restarts =
+                    new RuleConflicts(hosts, sizes, restrictions, vmsByItem, restartHostsByItem, pinnedHosts);
+            problems.addAll(new FailureRuleConflicts(restarts, hosts, vmsByItem).checkRestarts(pinnedHosts));
         }
         throwProblems();
     }
@@ -114,7 +124,7 @@ final class RuleConflicts {
         int pinnedHost = pinnedHosts[item];
         if (pinnedHost != Workload.NO_HOST && !hostsByItem.get(item).contains(pinnedHost)) {
             members.stream()
-                    .filter(vm -> !restrictions.findHosts(vm).contains(pinnedHost))
+                    .filter(vm -> !restrictions.findFinalHosts(vm).contains(pinnedHost))
                     .forEach(vm -> problems.add(ItemMerger.describeCause(members, List.of(vm))
                             + ", but the VM needs a host with " + describeNeeds(vm) + "."));
         } else if (!hostsByItem.get(item).intersects(openHosts) && !mayUseAddedHost(members)) {
@@ -135,7 +145,7 @@ final class RuleConflicts {
 
     private String describeUnacceptedItem(List<Vm> members) {
         for (Vm vm : members) {
-            IndexSet vmHosts = restrictions.findHosts(vm);
+            IndexSet vmHosts = restrictions.findFinalHosts(vm);
             if (!vmHosts.intersects(openHosts) && !mayUseAddedHost(List.of(vm))) {
                 return "VM " + vm.formatReference() + " needs a host with " + describeNeeds(vm) + ", but "
                         + (vmHosts.isEmpty()
@@ -144,9 +154,9 @@ final class RuleConflicts {
             }
         }
         List<String> choices = members.stream()
-                .filter(vm -> !restrictions.findHosts(vm).containsAll(openHosts))
+                .filter(vm -> !restrictions.findFinalHosts(vm).containsAll(openHosts))
                 .map(vm -> quoteText(vm.name()) + " may run on "
-                        + formatHosts(restrictions.findHosts(vm).intersect(openHosts)))
+                        + formatHosts(restrictions.findFinalHosts(vm).intersect(openHosts)))
                 .limit(MAX_PROBLEM_COUNT)
                 .toList();
         return ItemMerger.describeCause(members, members) + ", but no host accepts them all: "
@@ -160,6 +170,10 @@ final class RuleConflicts {
         }
         if (!vm.allowedHosts().isEmpty()) {
             needs.add("a name in the allowed_hosts " + quoteText(String.join(";", vm.allowedHosts())));
+        }
+        if (!vm.placementHosts().isEmpty()) {
+            needs.add("a name among " + quoteText(String.join(";", vm.placementHosts()))
+                    + ", which the members of its groups outside the plan leave");
         }
         List<Resource> resources = sizes.getAddedResources();
         // The greatest sample of a time series implies the others.

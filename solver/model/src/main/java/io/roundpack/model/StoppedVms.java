@@ -215,6 +215,7 @@ final class StoppedVms {
                 hasOwnHostSet ? listAllowedHosts(row) : row.allowedHosts(),
                 selectNames(groups, GroupKind.SPREAD, isKept).collect(toSet()),
                 row.id(),
+                Set.of(),
                 row));
     }
 

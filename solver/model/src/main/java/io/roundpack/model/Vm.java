@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param allowedHosts the names of the hosts on which it may be; empty for all
  * @param spreadGroups VMs with a value in common must end in different failure domains
  * @param id the platform's identifier; empty if the input has none
+ * @param placementHosts the hosts to which members of its groups outside the placement confine its final host; empty for all. Like
+ *     those groups, it binds neither a restart nor an intermediate move. It requires that a failure must be tolerated
  * @param stoppedRow the row from which {@link Workload} has derived a stopped VM; null for a VM of the input
  */
 public record Vm(
@@ -37,11 +39,13 @@ public record Vm(
         Set<String> allowedHosts,
         Set<String> spreadGroups,
         String id,
+        Set<String> placementHosts,
         @Nullable UnplannedVm stoppedRow) {
     public Vm {
         spreadGroups = ImmutableSortedSet.copyOf(spreadGroups);
         requiredLabels = ImmutableSortedSet.copyOf(requiredLabels);
         allowedHosts = ImmutableSortedSet.copyOf(allowedHosts);
+        placementHosts = ImmutableSortedSet.copyOf(placementHosts);
         exactDemands = exactDemands.isEmpty()
                 ? List.of()
                 : exactDemands.stream().map(Resource::normalizeQuantity).toList();
@@ -84,6 +88,7 @@ public record Vm(
                 allowedHosts,
                 spreadGroups,
                 id,
+                Set.of(),
                 null);
     }
 
@@ -152,6 +157,7 @@ public record Vm(
                 allowedHosts,
                 spreadGroups,
                 id,
+                placementHosts,
                 stoppedRow);
     }
 
@@ -172,7 +178,38 @@ public record Vm(
                 newAllowedHosts,
                 spreadGroups,
                 id,
+                placementHosts,
                 stoppedRow);
+    }
+
+    public Vm withPlacementHosts(Set<String> hosts) {
+        return hosts.equals(placementHosts)
+                ? this
+                : new Vm(
+                        name,
+                        row,
+                        demands,
+                        affinityGroup,
+                        antiAffinityGroups,
+                        currentHost,
+                        pinned,
+                        exactDemands,
+                        requiredLabels,
+                        allowedHosts,
+                        spreadGroups,
+                        id,
+                        hosts,
+                        stoppedRow);
+    }
+
+    /** Returns whether {@link #placementHosts} admit an existing host. */
+    public boolean mayEndOn(String host) {
+        return placementHosts.isEmpty() || placementHosts.contains(host);
+    }
+
+    /** Confines the final host to {@code hosts}, which are among the allowed ones. Unless a failure must be tolerated, {@link #allowedHosts} express that. */
+    public Vm confineTo(Set<String> hosts, boolean toleratesFailure) {
+        return toleratesFailure ? withPlacementHosts(hosts) : withHostRules(requiredLabels, hosts);
     }
 
     public Vm withSpreadGroups(Set<String> groups) {
@@ -189,6 +226,7 @@ public record Vm(
                 allowedHosts,
                 groups,
                 id,
+                placementHosts,
                 stoppedRow);
     }
 
@@ -206,6 +244,7 @@ public record Vm(
                 allowedHosts,
                 spreadGroups,
                 id,
+                placementHosts,
                 stoppedRow);
     }
 
@@ -223,6 +262,7 @@ public record Vm(
                 allowedHosts,
                 spreadGroups,
                 id,
+                placementHosts,
                 stoppedRow);
     }
 
@@ -240,6 +280,7 @@ public record Vm(
                 allowedHosts,
                 spreadGroups,
                 newId,
+                placementHosts,
                 stoppedRow);
     }
 }

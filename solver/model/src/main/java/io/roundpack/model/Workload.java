@@ -1,6 +1,7 @@
 package io.roundpack.model;
 
 import static io.roundpack.model.BadInputException.quoteText;
+import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Suppliers;
@@ -23,6 +24,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -64,6 +66,9 @@ public final class Workload {
     private final HostSizes sizes;
     private final List<IndexSet> hostsByVm;
     private final List<IndexSet> hostsByItem;
+    /** Those of {@link #hostsByItem} that the placement hosts of the item's VMs admit. */
+    private final List<IndexSet> finalHostsByItem;
+
     private final Supplier<HostTypes> types;
     private final ObjectiveUnit objectiveUnit;
     private final @Nullable String smallestSizeLimit;
@@ -116,7 +121,9 @@ public final class Workload {
                 unplannedVms.stream()
                         .filter(vm -> vm.kind() == UnplannedVm.Kind.STOPPED)
                         .toList());
-        List<Vm> restrictedVms = vms.stream().map(partners::restrictVm).toList();
+        List<Vm> restrictedVms = vms.stream()
+                .map(vm -> partners.restrictVm(vm, source.getToleratedFailureCount() > 0))
+                .toList();
         Optional<Workload> complete = tryWorkload(
                 source,
                 resources,
@@ -125,7 +132,7 @@ public final class Workload {
                 unplannedVms,
                 StoppedVms.createVms(source, resources, restrictedVms, hosts, unplannedVms, ViolationPolicy.REPAIR));
         if (complete.isPresent()) {
-            return complete.get();
+            return complete.get().confinePartners(resources, inventory);
         }
         // This reports the errors that are not due to stopped VMs.
         var unused = restoreWithUnplacedStoppedVms(source, resources, vms, inventory, unplannedVms);
@@ -142,7 +149,42 @@ public final class Workload {
                 StoppedVms.createVms(source, resources, inputVms, hosts, unplannedVms, ViolationPolicy.REPAIR),
                 StoppedVms.createVms(source, resources, inputVms, hosts, unplannedVms, ViolationPolicy.PIN),
                 isConsistent);
-        return new Workload(source, resources, inputVms, inventory, unplannedVms, Model.PLACED_STOPPED_VMS, stoppedVms);
+        return new Workload(source, resources, inputVms, inventory, unplannedVms, Model.PLACED_STOPPED_VMS, stoppedVms)
+                .confinePartners(resources, inventory);
+    }
+
+    /**
+     * Keeps the affinity partners of each stopped VM that stays on its host there too, unless that contradicts other rules. A pin would
+     * exempt them from their restarts.
+     */
+    private Workload confinePartners(List<Resource> givenResources, List<Host> givenInventory) {
+        Set<List<String>> groupsAndHosts = unplacedRows.stream()
+                .filter(row -> toleratesFailure()
+                        && row.kind() == UnplannedVm.Kind.STOPPED
+                        && row.affinityGroup() != null
+                        && hosts.get(findHostIndex(row.host())).state() == Host.State.ON)
+                .map(row -> List.of(Objects.requireNonNull(row.affinityGroup()), row.host()))
+                .collect(toSet());
+        if (groupsAndHosts.isEmpty()) {
+            return this;
+        }
+        List<Vm> confinedVms = inputVms.stream()
+                .map(vm -> vm.affinityGroup() != null
+                                && vm.currentHost() != null
+                                && !vm.pinned()
+                                && vm.mayEndOn(vm.currentHost())
+                                && groupsAndHosts.contains(List.of(vm.affinityGroup(), vm.currentHost()))
+                        ? vm.withPlacementHosts(Set.of(vm.currentHost()))
+                        : vm)
+                .toList();
+        return tryWorkload(
+                        source,
+                        givenResources,
+                        confinedVms,
+                        givenInventory,
+                        unplannedVms,
+                        vms.subList(inputVms.size(), vms.size()))
+                .orElse(this);
     }
 
     /** Returns nothing if the rules contradict each other. */
@@ -212,6 +254,9 @@ public final class Workload {
                 .toList();
         Set<String> storingHosts = storedVms.stream().map(UnplannedVm::host).collect(toSet());
         vmsByName = indexVms(vms);
+        if (!toleratesFailure() && hasPlacementHosts()) {
+            throw new BadInputException("placement_hosts require --tolerate-failures 1. Use allowed_hosts.");
+        }
         boolean isObservation = source.options().reading().isObservation();
         List<Host> givenHosts = HostInventory.listHosts(inputVms, givenInventory, unplannedVms, isObservation);
         sizes = hasOneSize
@@ -243,17 +288,19 @@ public final class Workload {
             IndexSet allHosts = IndexSet.createRange(0, hosts.size());
             hostsByVm = Collections.nCopies(vms.size(), allHosts);
             hostsByItem = Collections.nCopies(vmsByItem.size(), allHosts);
+            finalHostsByItem = hostsByItem;
             types = Suppliers.ofInstance(new HostTypes(hosts));
             smallestSizeLimit = SmallestHostSize.describeLimit(resources, hosts, unplannedVms)
                     .orElse(null);
         } else {
             HostRestrictions restrictions = new HostRestrictions(hosts, sizes, listPhysicalDimensions());
             hostsByVm = vms.stream().map(restrictions::findHosts).toList();
-            hostsByItem = vmsByItem.stream().map(restrictions::findCommonHosts).toList();
+            hostsByItem = findItemHosts(restrictions::findHosts);
+            finalHostsByItem = hasPlacementHosts() ? findItemHosts(restrictions::findFinalHosts) : hostsByItem;
             types = Suppliers.memoize(() -> {
                 int[] pinnedHosts = computePinnedItemHosts();
-                new RuleConflicts(hosts, sizes, restrictions, vmsByItem, hostsByItem, pinnedHosts)
-                        .checkRules(unplacedRows, getMinHostCount(), toleratesFailure(), isObservation);
+                new RuleConflicts(hosts, sizes, restrictions, vmsByItem, finalHostsByItem, pinnedHosts)
+                        .checkRules(unplacedRows, hostsByItem, getMinHostCount(), toleratesFailure(), isObservation);
                 return new HostTypes(
                         hosts, sizes, vms, hostsByVm, hostsByItem, pinnedHosts, getMinHostCount(), costs.costByHost());
             });
@@ -265,6 +312,25 @@ public final class Workload {
             var unused = instance.get();
         }
         scaledTotals = sumAllDemands(vms, resources.size());
+    }
+
+    private boolean hasPlacementHosts() {
+        return vms.stream().anyMatch(vm -> !vm.placementHosts().isEmpty());
+    }
+
+    private List<IndexSet> findItemHosts(Function<Vm, IndexSet> finder) {
+        return vmsByItem.stream()
+                .map(members -> HostRestrictions.findCommonHosts(members, finder))
+                .toList();
+    }
+
+    /** Returns the existing hosts on which an item may end, for each item that may restart on more. */
+    Map<Integer, IndexSet> listConfinedItems() {
+        return IntStream.range(0, vmsByItem.size())
+                .filter(item -> finalHostsByItem.get(item).size()
+                        < hostsByItem.get(item).size())
+                .boxed()
+                .collect(toMap(item -> item, finalHostsByItem::get));
     }
 
     private Instance createInstance() {
@@ -292,6 +358,7 @@ public final class Workload {
         sizes = workload.sizes;
         hostsByVm = workload.hostsByVm;
         hostsByItem = workload.hostsByItem;
+        finalHostsByItem = workload.finalHostsByItem;
         types = workload.types;
         objectiveUnit = workload.objectiveUnit;
         smallestSizeLimit = workload.smallestSizeLimit;
@@ -340,7 +407,7 @@ public final class Workload {
         return vms;
     }
 
-    /** Returns the VMs of placement.csv in file order. Their allowed hosts exclude those that a stopped partner on a host that is off or unavailable blocks. */
+    /** Returns the VMs of placement.csv in file order. Their allowed hosts or placement hosts exclude those that a stopped partner on a host that is off or unavailable blocks. */
     public List<Vm> getInputVms() {
         return inputVms;
     }
@@ -548,7 +615,9 @@ public final class Workload {
     public boolean canAddHosts() {
         return inventory.isEmpty()
                 && hasIdenticalHosts()
-                && vms.stream().allMatch(vm -> vm.allowedHosts().isEmpty())
+                && vms.stream()
+                        .allMatch(vm -> vm.allowedHosts().isEmpty()
+                                && vm.placementHosts().isEmpty())
                 && unplannedVms.stream()
                         .allMatch(vm -> vm.requiredLabels().isEmpty()
                                 && vm.allowedHosts().isEmpty());

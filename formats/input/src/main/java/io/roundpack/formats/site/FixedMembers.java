@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -55,7 +56,7 @@ final class FixedMembers {
      *
      * @throws BadInputException if a group with a fixed member cannot hold
      */
-    List<Vm> restrictPartners(List<Vm> vms, List<Host> hosts, Predicate<Vm> isExcluded) {
+    List<Vm> restrictPartners(List<Vm> vms, List<Host> hosts, Predicate<Vm> isExcluded, boolean toleratesFailure) {
         List<String> problems = new ArrayList<>();
         Map<Set<String>, Set<String>> hostsByClosedDomains = new HashMap<>();
         List<String> acceptingHosts =
@@ -76,7 +77,9 @@ final class FixedMembers {
             }
             Set<String> openHosts = hostsByClosedDomains.computeIfAbsent(
                     new HashSet<>(partnersByDomain.keySet()), domains -> listOpenHosts(hosts, domains));
-            restrictedVms.add(restrictVm(vm, partnersByDomain, openHosts, hosts, acceptingHosts, problems));
+            restrictedVms.add(findRemainingHosts(vm, partnersByDomain, openHosts, hosts, acceptingHosts, problems)
+                    .map(names -> vm.confineTo(names, toleratesFailure))
+                    .orElse(vm));
         }
         BadInputException.checkNoProblems(isObservation ? List.of() : problems);
         return restrictedVms;
@@ -103,7 +106,8 @@ final class FixedMembers {
                 .collect(toImmutableSortedSet(Comparator.<String>naturalOrder()));
     }
 
-    private Vm restrictVm(
+    /** Returns nothing if the partners leave the VM all its hosts. */
+    private Optional<Set<String>> findRemainingHosts(
             Vm vm,
             Map<String, UnplannedVm> partnersByDomain,
             Set<String> openHosts,
@@ -116,11 +120,9 @@ final class FixedMembers {
             problems.add(describeConflict(vm, partnersByDomain, hosts));
         }
         if (remainingHosts.isEmpty()) {
-            return vm.currentHost() == null ? vm : vm.withHostRules(vm.requiredLabels(), Set.of(vm.currentHost()));
+            return Optional.ofNullable(vm.currentHost()).map(Set::of);
         }
-        return vm.pinned() || openHosts.containsAll(acceptingHosts)
-                ? vm
-                : vm.withHostRules(vm.requiredLabels(), remainingHosts);
+        return vm.pinned() || openHosts.containsAll(acceptingHosts) ? Optional.empty() : Optional.of(remainingHosts);
     }
 
     private String describeConflict(Vm vm, Map<String, UnplannedVm> partnersByDomain, List<Host> hosts) {

@@ -56,7 +56,8 @@ final class HostClusterBuilder {
         closeOverloadedHosts(roles, fixedMembers);
         vms.replaceAll(vm -> vm.currentHost() != null && roles.isPinned(vm.row()) ? vm.withPin() : vm);
         checkUnplannedGroups();
-        vms = fixedMembers.restrictPartners(vms, inventory, vm -> roles.isExcluded(vm.row()));
+        vms = fixedMembers.restrictPartners(
+                vms, inventory, vm -> roles.isExcluded(vm.row()), source.getToleratedFailureCount() > 0);
         List<Resource> resources =
                 columns.stream().map(ResourceColumn::resource).toList();
         boolean isObservation = source.options().reading().isObservation();

@@ -247,6 +247,7 @@ public final class InstanceJson {
         fields.put("pinned", vm.pinned() ? true : null);
         putHostRules(fields, vm.requiredLabels(), vm.allowedHosts());
         putUnlessDefault(fields, "spread_groups", List.copyOf(vm.spreadGroups()));
+        putUnlessDefault(fields, "placement_hosts", List.copyOf(vm.placementHosts()));
         return fields;
     }
 
@@ -281,7 +282,9 @@ public final class InstanceJson {
                 Set.copyOf(fields.findTexts("required_labels")),
                 Set.copyOf(fields.findTexts("allowed_hosts")),
                 Set.copyOf(fields.findTexts("spread_groups")),
-                Strings.nullToEmpty(fields.findText("id")));
+                Strings.nullToEmpty(fields.findText("id")),
+                Set.copyOf(fields.findTexts("placement_hosts")),
+                /* stoppedRow= */ null);
     }
 
     static Map<String, Object> formatHost(Host host) {

@@ -92,7 +92,7 @@ public final class ExhaustiveSearch {
         for (int index = 0; index < layout.hosts.size(); index++) {
             ActiveHost host = layout.hosts.get((first + index) % layout.hosts.size());
             budget.charge(40 + 3L * model.dimensionCount);
-            if (model.acceptsItem(host.type, item)
+            if (model.acceptsItem(host, item)
                     && Vectors.isSumWithin(host.loads, model.demands[item], host.capacities)
                     && !layout.hasConflict(item, host.index)) {
                 layout.moveItem(item, host.index);

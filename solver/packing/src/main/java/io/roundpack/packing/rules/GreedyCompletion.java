@@ -98,14 +98,17 @@ public final class GreedyCompletion {
                     ? hostCount - 1 - index
                     : windowStart++ % hostCount;
             ActiveHost host = hosts.get(position);
-            count += model.acceptsItem(host.type, item) ? 1 : 0;
-            if (canHold(host, item, host.limits) && !layout.hasConflict(item, host.index)) {
+            count += model.acceptsItem(host, item) ? 1 : 0;
+            if (hasRoom(host, item, host.limits)
+                    && model.acceptsItem(host, item)
+                    && !layout.hasConflict(item, host.index)) {
                 return host.index;
             }
         }
         for (ActiveHost host : inactiveHosts.listCandidates(item)) {
             if (!layout.isActive(host.index)
-                    && canHold(host, item, host.limits)
+                    && hasRoom(host, item, host.limits)
+                    && model.acceptsItem(host, item)
                     && !layout.hasConflict(item, host.index)) {
                 return layout.activateHost(host.index).index;
             }
@@ -113,9 +116,9 @@ public final class GreedyCompletion {
         return addHost().index;
     }
 
-    private boolean canHold(ActiveHost host, int item, long[] limits) {
+    private boolean hasRoom(ActiveHost host, int item, long[] limits) {
         budget.charge(10 + model.dimensionCount);
-        return model.acceptsItem(host.type, item) && Vectors.isSumWithin(host.loads, model.demands[item], limits);
+        return Vectors.isSumWithin(host.loads, model.demands[item], limits);
     }
 
     private ActiveHost addHost() {
@@ -143,7 +146,9 @@ public final class GreedyCompletion {
 
     private ActiveHost activateStandby(int item) {
         return inactiveHosts.listCandidates(item).stream()
-                .filter(host -> !layout.isActive(host.index) && canHold(host, item, host.restartCapacities))
+                .filter(host -> !layout.isActive(host.index)
+                        && hasRoom(host, item, host.restartCapacities)
+                        && model.acceptsRestart(host, item))
                 .findFirst()
                 .map(host -> layout.activateHost(host.index))
                 .orElseGet(this::addHost);

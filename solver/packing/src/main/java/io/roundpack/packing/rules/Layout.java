@@ -42,7 +42,7 @@ final class Layout {
                 .forEach(this::activateHost);
         for (int item = 0; item < model.itemCount; item++) {
             int host = model.isPinned(item) ? model.rules.getPinnedHost(item) : startHosts[item];
-            if (isActive(host) && (model.isPinned(item) || model.acceptsItem(getHost(host).type, item))) {
+            if (isActive(host) && (model.isPinned(item) || model.acceptsItem(getHost(host), item))) {
                 moveItem(item, host);
             }
         }

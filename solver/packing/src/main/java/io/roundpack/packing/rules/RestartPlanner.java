@@ -159,7 +159,7 @@ final class RestartPlanner {
     }
 
     private boolean isCandidate(int item, ActiveHost host) {
-        return !excludedHosts.get(host.index) && model.acceptsItem(host.type, item);
+        return !excludedHosts.get(host.index) && model.acceptsRestart(host, item);
     }
 
     private boolean canRestart(int item, ActiveHost host) {

@@ -131,6 +131,11 @@ public final class RuleModel {
                 .map(rules::getPinnedHost)
                 .filter(host -> host != NO_HOST)
                 .forEach(requiredHosts::set);
+        for (IndexSet finalHosts : rules.getFinalHostsByItem().values()) {
+            if (finalHosts.size() == 1 && rules.acceptsItems(finalHosts.findNext(0))) {
+                finalHosts.addTo(requiredHosts);
+            }
+        }
         Arrays.stream(origins).filter(host -> host != NO_HOST).forEach(occupiedHosts::set);
     }
 
@@ -210,8 +215,14 @@ public final class RuleModel {
         return supply.getRestriction(item) != HostSupply.UNRESTRICTED;
     }
 
-    boolean acceptsItem(int hostType, int item) {
-        return supply.acceptsItem(hostType, item);
+    /** Returns whether {@code item} may restart on {@code host}, whatever its demands. */
+    boolean acceptsRestart(ActiveHost host, int item) {
+        return supply.acceptsItem(host.type, item);
+    }
+
+    /** Returns whether {@code item} may be placed on {@code host}, whatever its demands. */
+    boolean acceptsItem(ActiveHost host, int item) {
+        return supply.acceptsItem(host.type, item) && rules.mayEndOn(item, host.index);
     }
 
     /** Returns the number of listed hosts that accept {@code item}. */
@@ -224,7 +235,7 @@ public final class RuleModel {
         return supply.getAllowedTypes(supply.getRestriction(item));
     }
 
-    /** Returns whether {@code host} is active in every assignment, because it is kept on or holds a pin. */
+    /** Returns whether {@code host} is active in every assignment, because it is kept on, holds a pin or is the only final host of an item. */
     boolean isRequired(int host) {
         return requiredHosts.get(host);
     }

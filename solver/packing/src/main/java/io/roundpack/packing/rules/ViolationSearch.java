@@ -99,7 +99,7 @@ final class ViolationSearch {
             int offset = random.nextInt(layout.hosts.size());
             for (int index = 0, count = 0; index < hosts.size() && count < MAX_SCANNED_HOST_COUNT; index++) {
                 ActiveHost host = hosts.get((offset + index) % hosts.size());
-                if (model.acceptsItem(host.type, item)) {
+                if (model.acceptsItem(host, item)) {
                     count++;
                     computeExcesses(host, targetExcesses);
                     double cost = computeConflictCost(item, host.index)
@@ -275,7 +275,7 @@ final class ViolationSearch {
     private List<ActiveHost> listAcceptingHosts(int item) {
         List<ActiveHost> hosts = layout.listCandidates(item);
         work += 10L * hosts.size();
-        return hosts.stream().filter(host -> model.acceptsItem(host.type, item)).toList();
+        return hosts.stream().filter(host -> model.acceptsItem(host, item)).toList();
     }
 
     private void applyBestExchange(ActiveHost source) {
@@ -362,15 +362,15 @@ final class ViolationSearch {
     private boolean canHoldItems(ActiveHost host, ActiveHost other) {
         boolean canHold = Vectors.isWithin(other.loads, host.limits);
         for (int index = 0; index < other.items.size() && canHold; index++) {
-            canHold = !model.isPinned(other.items.get(index)) && model.acceptsItem(host.type, other.items.get(index));
+            canHold = !model.isPinned(other.items.get(index)) && model.acceptsItem(host, other.items.get(index));
         }
         work += 10 + model.dimensionCount + 3L * other.items.size();
         return canHold;
     }
 
     private boolean acceptsSubset(ActiveHost host, Subset subset) {
-        return (subset.first == NO_ITEM || model.acceptsItem(host.type, subset.first))
-                && (subset.second == NO_ITEM || model.acceptsItem(host.type, subset.second));
+        return (subset.first == NO_ITEM || model.acceptsItem(host, subset.first))
+                && (subset.second == NO_ITEM || model.acceptsItem(host, subset.second));
     }
 
     /** Returns the most that the move of {@code subset} saves in conflicts and moves. */

@@ -66,6 +66,13 @@ public final class PlacementAudit {
             Vm vm = workload.getVms().get(vmIndex);
             String host = hostByVm.get(vmIndex);
             rules.checkAccepted(vm, host);
+            if (!vm.placementHosts().isEmpty()
+                    && !vm.placementHosts().contains(host)
+                    && workload.findHostIndex(host) != Workload.NO_HOST) {
+                throw new VerificationException(
+                        "VM %s must not end on host %s, because of its placement_hosts",
+                        quoteText(vm.name()), quoteText(host));
+            }
             if (vm.pinned() && !host.equals(vm.currentHost())) {
                 throw new VerificationException("VM %s is pinned, but is on %s", quoteText(vm.name()), quoteText(host));
             }

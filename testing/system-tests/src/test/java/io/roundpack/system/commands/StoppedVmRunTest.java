@@ -3,7 +3,6 @@ package io.roundpack.system.commands;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.roundpack.system.harness.ExpectedFailure;
 import io.roundpack.system.harness.RunOutput;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -185,39 +184,21 @@ class StoppedVmRunTest extends CommandTestBase {
     }
 
     @Test
-    @ExpectedFailure("the outcome if only batch moves")
     void partnerThatNeedsARestartKeepsTheHostOfAStoppedVm() throws IOException {
-        Files.writeString(harness.resolvePath("vms.csv"), """
-                name,cpu,memory,current_host,state,affinity_group,required_labels
-                queue,6,4,h0,running,g,
-                render,2,4,h0,stopped,g,gpu
-                batch,6,16,h0,running,,
-                web,10,16,h1,running,,
-                db,10,16,h2,running,,
-                """);
-        Files.writeString(
-                harness.resolvePath("hosts.csv"),
-                "name,cpu,memory,labels\nh0,16,64,gpu\nh1,16,64,\nh2,16,64,\nh3,16,64,\n");
+        JsonNode result = solveTables(
+                0,
+                "name,cpu,memory,current_host,state,affinity_group,required_labels/queue,6,4,h0,running,g,"
+                        + "/render,2,4,h0,stopped,g,gpu/batch,6,16,h0,running,,/web,10,16,h1,running,,/db,10,16,h2,running,,",
+                "name,cpu,memory,labels/h0,16,64,gpu/h1,16,64,/h2,16,64,/h3,16,64,",
+                "--tolerate-failures=1");
 
-        harness.startCommand(
-                        "solve",
-                        "vms.csv",
-                        "--hosts=hosts.csv",
-                        "--workers=1",
-                        "--tolerate-failures=1",
-                        "--output",
-                        output)
-                .getHandle()
-                .onExit()
-                .join();
-
-        assertThat(output.readResult().get("outcome").textValue())
+        assertThat(result.get("outcome").textValue())
                 .as("the outcome if only batch moves")
                 .isEqualTo("executable");
+        assertThat(readFile("restarts.csv")).containsPattern("queue,h0,h[123]");
     }
 
     @Test
-    @ExpectedFailure("the hosts if db restarts on h3")
     void stoppedPartnerOnAHostThatIsOffHindersNoRestart() throws IOException {
         JsonNode result = solveTables(
                 0,
@@ -229,6 +210,15 @@ class StoppedVmRunTest extends CommandTestBase {
         assertThat(result.get("hosts").intValue())
                 .as("the hosts if db restarts on h3")
                 .isEqualTo(2);
+        assertThat(readFile("restarts.csv")).containsPattern("db,h[12],h3");
+
+        Files.writeString(
+                output.directory().resolve("placement.csv"),
+                readFile("placement.csv").replaceFirst("db,h.", "db,h3"));
+        assertThat(harness.startCommand("verify", output).expectExit(1).readStderr())
+                .contains("placement.csv");
+        assertThat(harness.startStandaloneChecker(output).expectExit(1).readStderr())
+                .contains("placement_hosts");
     }
 
     @ParameterizedTest

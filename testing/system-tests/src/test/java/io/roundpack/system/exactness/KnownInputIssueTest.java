@@ -120,7 +120,6 @@ class KnownInputIssueTest {
     }
 
     @Test
-    @ExpectedFailure("requires a second host")
     void restartMayUseTheDomainOfAMemberOutsideThePlan() throws IOException {
         InputOptions options = addHostsFile(
                         InputOptions.forHost(Map.of("cpu", "8")),

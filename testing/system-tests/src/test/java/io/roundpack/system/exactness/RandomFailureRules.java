@@ -10,11 +10,13 @@ import io.roundpack.model.IndexSet;
 import io.roundpack.model.Instance;
 import io.roundpack.model.PackingRecords;
 import io.roundpack.model.Workload;
+import io.roundpack.records.packing.FinalHostsRecord;
 import io.roundpack.records.packing.ProblemRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -110,13 +112,30 @@ final class RandomFailureRules {
                         addHeadrooms(capacities, headrooms, toleratesFailure),
                         SPREAD_GROUPS,
                         ImmutableIntArray.copyOf(pinnedHosts),
-                        ImmutableIntArray.of()));
+                        ImmutableIntArray.of(),
+                        Map.of()));
     }
 
     private static ImmutableLongArray addHeadrooms(long[] capacities, long[] headrooms, boolean toleratesFailure) {
         long[] sums = new long[toleratesFailure ? capacities.length : 0];
         Arrays.setAll(sums, dimension -> capacities[dimension] + headrooms[dimension]);
         return ImmutableLongArray.copyOf(sums);
+    }
+
+    /** Confines about a third of the unpinned items to random listed hosts, which does not bind their restarts. */
+    static Instance confineItems(Instance instance, Random random) {
+        FailureRules rules = instance.getFailureRules().orElseThrow();
+        ProblemRecord.Builder record = PackingRecords.toRecord(instance).toBuilder();
+        for (int item = 0; item < instance.getItemCount(); item++) {
+            if (rules.getPinnedHost(item) == Workload.NO_HOST && random.nextInt(3) == 0) {
+                FinalHostsRecord.Builder finalHosts =
+                        record.getFailureRulesBuilder().addFinalHostsBuilder().addItems(item);
+                IntStream.range(0, rules.getListedCount())
+                        .filter(host -> random.nextBoolean())
+                        .forEach(finalHosts::addHosts);
+            }
+        }
+        return PackingRecords.toInstance(record.build());
     }
 
     /** Stops about a third of the unpinned items. Most of these need only the last dimension, and some none. */

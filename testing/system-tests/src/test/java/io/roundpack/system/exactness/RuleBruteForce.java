@@ -57,6 +57,7 @@ final class RuleBruteForce {
             hostByItem[item] = host;
             int[] earlierItems = IntStream.range(0, item).toArray();
             if ((rules.getPinnedHost(item) == Workload.NO_HOST || rules.getPinnedHost(item) == host)
+                    && rules.mayEndOn(item, host)
                     && Arrays.stream(earlierItems)
                             .noneMatch(other -> rules.getDomain(hostByItem[other]) == rules.getDomain(host)
                                     && sharesGroup(item, other, /* isSpread= */ true))

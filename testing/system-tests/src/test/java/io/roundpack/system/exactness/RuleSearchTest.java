@@ -12,26 +12,36 @@ import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Compares the relaxation of the failure rules, and whole searches with them, with brute force. */
 class RuleSearchTest {
     private static final int MAX_ROUND = 400;
     private static final long BUDGET = 20_000_000;
 
-    private static Instance generateInstance(int seed, boolean hasStoppedItems) {
+    enum ItemKind {
+        PLAIN,
+        STOPPED,
+        CONFINED
+    }
+
+    private static Instance generateInstance(int seed, ItemKind kind) {
         Random random = new Random(new SplittableRandom(seed).nextLong());
         Instance instance = RandomFailureRules.generateInstance(random);
-        return hasStoppedItems ? RandomFailureRules.stopItems(instance, random) : instance;
+        return switch (kind) {
+            case PLAIN -> instance;
+            case STOPPED -> RandomFailureRules.stopItems(instance, random);
+            case CONFINED -> RandomFailureRules.confineItems(instance, random);
+        };
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void relaxationHasAPlacementThatIsNoWorseThanTheOptimum(boolean hasStoppedItems) {
+    @EnumSource
+    void relaxationHasAPlacementThatIsNoWorseThanTheOptimum(ItemKind kind) {
         int trialCount = 1000;
         int strongerCount = 0;
         for (int seed = 0; seed < trialCount; seed++) {
-            Instance instance = generateInstance(seed, hasStoppedItems);
+            Instance instance = generateInstance(seed, kind);
             Instance relaxation = RuleRelaxation.relaxInstance(instance);
             HostAssignment optimum = RuleBruteForce.findOptimum(instance);
 
@@ -53,13 +63,13 @@ class RuleSearchTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void searchEndsWithTheOptimumBetweenItsBoundAndItsIncumbent(boolean hasStoppedItems) throws Exception {
+    @EnumSource
+    void searchEndsWithTheOptimumBetweenItsBoundAndItsIncumbent(ItemKind kind) throws Exception {
         int trialCount = 60;
         int foundCount = 0;
         int provenCount = 0;
         for (int seed = 0; seed < trialCount; seed++) {
-            Instance instance = generateInstance(seed, hasStoppedItems);
+            Instance instance = generateInstance(seed, kind);
             int optimum = RuleBruteForce.findOptimum(instance).computeObjective(instance);
 
             RoundReport last = HostTypeSearchTest.solveAndVerify(
