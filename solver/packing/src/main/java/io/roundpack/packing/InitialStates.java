@@ -14,6 +14,7 @@ import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.node.RootTypes;
 import io.roundpack.packing.node.VolumeBound;
 import io.roundpack.packing.region.CurrentPlacement;
+import io.roundpack.packing.region.HostEvacuation;
 import io.roundpack.packing.region.HostPrices;
 import io.roundpack.packing.region.ShardTasks;
 import io.roundpack.records.packing.BoundCertificate;
@@ -40,7 +41,8 @@ final class InitialStates {
         Incumbent best =
                 new Incumbent(root.getHosts().getSupply(), CurrentPlacement.repairPatterns(record, rootTypes), 0);
         best.offer(packItems(record, root));
-        return PackingProblem.toSolution(rootTypes, best.getHosts());
+        return HostEvacuation.improveSolution(
+                rootTypes.getInstance(), PackingProblem.toSolution(rootTypes, best.getHosts()));
     }
 
     private static List<Pattern> packItems(ProblemRecord record, PackingNode root) {

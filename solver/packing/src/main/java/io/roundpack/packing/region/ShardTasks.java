@@ -191,7 +191,7 @@ public final class ShardTasks implements TaskKind {
                     needsRepair
                             ? CurrentPlacement.repairHosts(
                                     record, RootTypes.separateOrigins(instance, record.getCurrentHostsList()))
-                            : decodeHosts(state.incumbent()),
+                            : HostEvacuation.evacuateHosts(instance, decodeHosts(state.incumbent())),
                     hostPrice);
         }
         double hostPrice = hints.getRegion().getHostPrice();
