@@ -8,7 +8,7 @@ import java.time.Duration;
  * @param stagingTime to check and format the next result, or zero before the first staging
  * @param totalsTime to derive the totals of the run's site, which follow all its results
  * @param revisionTime to check and format the site's results again, if limits on the totals select other plans
- * @param lacksSearch whether the staged result has exit status 5
+ * @param lacksSearch whether the staged result has exit status 5, or there is none yet
  */
 public record OutputForecast(Duration stagingTime, Duration totalsTime, Duration revisionTime, boolean lacksSearch) {
     public static final OutputForecast NONE = new OutputForecast(Duration.ZERO, Duration.ZERO, Duration.ZERO, false);

@@ -7,6 +7,7 @@ import com.google.common.base.Throwables;
 import com.google.common.collect.Comparators;
 import io.grpc.Deadline;
 import io.roundpack.engine.TimeForecast;
+import io.roundpack.runtime.CpuContention;
 import io.roundpack.runtime.RunThreads;
 import java.io.IOException;
 import java.time.Duration;
@@ -113,7 +114,7 @@ public final class ResultStager<T> implements AutoCloseable {
             startStaging();
         }
         waitUntil(
-                () -> isStopped || stagedNumber == stagings.size(),
+                () -> isStopped || (stagedNumber == stagings.size() && !group.hasUnmeasuredRun()),
                 () -> getExtendedDeadlines().search());
     }
 
@@ -193,7 +194,7 @@ public final class ResultStager<T> implements AutoCloseable {
     }
 
     private OutputForecast forecastOutput() {
-        return group.forecastOutput(this, staged != null && source.lacksSearch(staged));
+        return group.forecastOutput(this, staged == null || source.lacksSearch(staged));
     }
 
     private void recordTime() {
@@ -247,15 +248,22 @@ public final class ResultStager<T> implements AutoCloseable {
 
     private void stageResult(int number) {
         try {
+            Duration startWorkerTime = CpuContention.measureWorkerTime();
             Deadline start = getNow();
+            CpuContention startCounts = CpuContention.readCounts();
             T result = source.buildResult();
-            recordResult(result, number, Duration.ofNanos(-start.timeRemaining(NANOSECONDS)));
+            Duration elapsedTime = Duration.ofNanos(-start.timeRemaining(NANOSECONDS));
+            // The last result shares its cores with no search.
+            Duration workerWait = CpuContention.readCounts()
+                    .computeWorkerWait(
+                            startCounts, CpuContention.measureWorkerTime().minus(startWorkerTime));
+            recordResult(result, number, elapsedTime.minus(Comparators.min(workerWait, elapsedTime)));
         } catch (IOException | RuntimeException | Error e) {
             recordFailure(e);
             return;
         }
         if (!getExtendedDeadlines().search().isExpired()) {
-            group.measureTotals();
+            group.startTotalsTrial();
         }
     }
 

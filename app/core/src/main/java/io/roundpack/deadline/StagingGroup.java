@@ -24,6 +24,9 @@ public final class StagingGroup implements AutoCloseable {
     /** A run's last staging may overlap the one before it. */
     private static final int MIN_THREAD_COUNT = 2;
 
+    /** A revision selects a stored plan, so it orders no moves, and its code is warm. */
+    private static final int REVISION_DIVISOR = 2;
+
     private final int coreCount;
     private final boolean revisesResults;
     private final TotalsTrial totalsTrial;
@@ -98,15 +101,21 @@ public final class StagingGroup implements AutoCloseable {
         return new OutputForecast(
                 Comparators.max(stagingTimes.getOrDefault(run, Duration.ZERO), sum.dividedBy(coreCount)),
                 totalsTime,
-                revisesResults ? Comparators.max(max, sum.plus(finishedTime).dividedBy(coreCount)) : Duration.ZERO,
+                revisesResults
+                        ? Comparators.max(max, sum.plus(finishedTime).dividedBy(coreCount))
+                                .dividedBy(REVISION_DIVISOR)
+                        : Duration.ZERO,
                 lacksSearch);
     }
 
     /** Times the totals once, as soon as every run has a result. Call it after each staging. */
-    void measureTotals() {
-        if (hasUnmeasuredRun() || hasStartedTrial.getAndSet(true)) {
-            return;
+    void startTotalsTrial() {
+        if (!hasUnmeasuredRun() && !hasStartedTrial.getAndSet(true)) {
+            executor.execute(this::measureTotals);
         }
+    }
+
+    private void measureTotals() {
         Stopwatch stopwatch = Stopwatch.createStarted();
         try {
             if (!totalsTrial.deriveTotals()) {

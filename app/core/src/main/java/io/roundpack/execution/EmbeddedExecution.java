@@ -18,6 +18,7 @@ import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.Stop;
 import io.roundpack.output.proto.RunFile;
 import io.roundpack.result.Finisher;
+import io.roundpack.runtime.CpuContention;
 import io.roundpack.runtime.RunThreads;
 import io.roundpack.runtime.StandbyWorker;
 import io.roundpack.runtime.TaskCode;
@@ -40,6 +41,9 @@ final class EmbeddedExecution implements Execution {
     /** Whether the workers share the cores of this process. */
     private final boolean isLocal;
 
+    /** The factor by which the other runs of a site delay a job. */
+    private final double sharingFactor;
+
     private final RunDriver driver;
     private final BatchBackend backend;
     private final Runnable backendCloser;
@@ -49,7 +53,9 @@ final class EmbeddedExecution implements Execution {
             RunFile runFile,
             Finisher finisher,
             BatchBackend backend,
+            double sharingFactor,
             Runnable backendCloser) {
+        this.sharingFactor = sharingFactor;
         this.runFile = runFile;
         this.finisher = finisher;
         this.isLocal = !(backend instanceof SlurmBackend);
@@ -91,12 +97,19 @@ final class EmbeddedExecution implements Execution {
                         cluster, cluster::startWorkers, new WorkerTaskFunction(), InProcessFirstJob.DEFAULT_TIMEOUT)
                 : cluster;
         return new EmbeddedExecution(
-                directory, runFile, finisher, backend, sharedWorkers == null ? workers::close : () -> {});
+                directory,
+                runFile,
+                finisher,
+                backend,
+                workers.computeSharingFactor(
+                        workload.getVms().size(),
+                        runFile.getDefinition().getSpec().getSlotCount()),
+                sharedWorkers == null ? workers::close : () -> {});
     }
 
     static Execution startSlurmBackend(OutputDirectory directory, RunFile runFile, Finisher finisher, int vmCount) {
         SlurmBackend backend = SlurmBackends.createBackend(directory, runFile, vmCount);
-        return new EmbeddedExecution(directory, runFile, finisher, backend, backend::close);
+        return new EmbeddedExecution(directory, runFile, finisher, backend, /* sharingFactor= */ 1, backend::close);
     }
 
     @Override
@@ -105,7 +118,7 @@ final class EmbeddedExecution implements Execution {
         Supplier<Double> slowdown = Suppliers.memoize(() -> {
             double factor = isLocal ? CpuContention.readCounts().computeSlowdown(start) : 1;
             LOGGER.info("The slowdown by other processes is {}", (float) factor);
-            return factor;
+            return factor * sharingFactor;
         });
         RunOutcome outcome = driver.startRun(
                 RunOptions.fromSpec(runFile.getDefinition().getSpec()),

@@ -36,7 +36,7 @@ public final class RunLauncher {
 
     /** Makes a local backend use {@code workers}, which the caller closes. */
     public void shareWorkers(LocalWorkers workers) {
-        workers.reserveHeap(setup.workload().getVms().size());
+        workers.addRun(setup.workload().getVms().size());
         sharedWorkers = workers;
     }
 

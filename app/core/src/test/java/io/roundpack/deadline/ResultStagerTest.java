@@ -12,6 +12,23 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 class ResultStagerTest {
+    /** The staging of another run of its site has taken half of the time, and its own has not begun. */
+    @Test
+    void aRunWithoutAStagedResultHasOvertime() {
+        Deadline deadline = Deadline.after(60, MINUTES);
+        Deadline expired = deadline.offset(-60, MINUTES);
+        StagingSchedule schedule = StagingSchedule.create(
+                        new RunDeadlines(expired, expired, deadline, Duration.ZERO), Duration.ZERO, Duration.ZERO)
+                .orElseThrow();
+        try (StagingGroup group = StagingGroup.createForSingleRun();
+                ResultStager<String> stager = new ResultStager<>(schedule, group, () -> "staged")) {
+            group.recordTime("other run", Duration.ofMinutes(30));
+
+            assertThat(stager.getDeadlines().search()).isLessThan(deadline.offset(-30, MINUTES));
+            assertThat(stager.getExtendedDeadlines().search()).isGreaterThan(deadline.offset(-15, MINUTES));
+        }
+    }
+
     @Test
     @Timeout(120)
     void aSearchThatEndsBeforeTheFirstStagingStillGetsOneBesideASlowResult() throws Exception {

@@ -94,14 +94,14 @@ class StagingScheduleTest {
             OutputForecast forecast = group.forecastOutput(0, false);
 
             assertThat(forecast.stagingTime()).isEqualTo(Duration.ofSeconds(6));
-            assertThat(forecast.revisionTime()).isEqualTo(Duration.ofSeconds(9));
+            assertThat(forecast.revisionTime()).isEqualTo(Duration.ofMillis(4500));
             StagingSchedule schedule = createSchedule(100_000, 20_000, 0).orElseThrow();
             OutputForecast withTotals =
                     new OutputForecast(forecast.stagingTime(), Duration.ofSeconds(5), forecast.revisionTime(), false);
             assertThat(schedule.getPublication(withTotals).timeRemaining(MILLISECONDS))
-                    .isLessThan(86_000);
+                    .isLessThan(90_500);
             assertThat(schedule.createDeadlines(withTotals).cutoff().timeRemaining(MILLISECONDS))
-                    .isLessThan(80_000);
+                    .isLessThan(84_500);
         }
     }
 

@@ -365,8 +365,12 @@ public final class RoundLoop implements Closeable {
                     state, previous.toBuilder().clearCompletedRoundCount().build(), content));
             return planStep();
         }
-        RoundRequest requested = rounds.requestRound(state, content, previous.getCompletedRoundCount());
-        if (requested.heuristics().isEmpty()) {
+        RoundRequest requested = cancellation
+                .computeCancellable(() -> rounds.requestRound(state, content, previous.getCompletedRoundCount()))
+                .orElse(null);
+        if (requested == null) {
+            return planStep();
+        } else if (requested.heuristics().isEmpty()) {
             // The record is unfinished for another build's planner, or for the state of an earlier round.
             state = executor.commitRoundWithoutTasks(rounds.createEmptyRound(state, previous, content));
             return planStep();
