@@ -12,6 +12,11 @@ public interface Finisher extends AutoCloseable {
     /** Returns the deadlines by what is known now. Their search includes any overtime. */
     RunDeadlines getDeadlines();
 
+    /** Returns whether measurements of the output move the deadlines. */
+    default boolean measuresOutput() {
+        return false;
+    }
+
     /** Returns the deadlines that hold without a measurement of the output. */
     default RunDeadlines getEstimatedDeadlines() {
         return getDeadlines();

@@ -65,6 +65,11 @@ public final class StagedFinisher implements Finisher {
     }
 
     @Override
+    public boolean measuresOutput() {
+        return true;
+    }
+
+    @Override
     public RunDeadlines getEstimatedDeadlines() {
         return schedule.estimated();
     }

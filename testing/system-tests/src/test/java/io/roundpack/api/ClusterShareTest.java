@@ -91,6 +91,11 @@ class ClusterShareTest extends SingleMasterTestBase {
                 }
 
                 @Override
+                public boolean measuresOutput() {
+                    return true;
+                }
+
+                @Override
                 public TimeForecast forecastTime(double slowdown) {
                     return new TimeForecast(Duration.ZERO, Optional.empty(), slowdown);
                 }

@@ -153,7 +153,7 @@ public final class ClusterExecution implements Execution {
                             && status.getRemainingMillis()
                                     > Math.max(0, deadlines.result().timeRemaining(MILLISECONDS));
                 }
-                if (!extended) {
+                if (!extended && finisher.measuresOutput()) {
                     limiter.updateLimit(status);
                 }
                 responseDeadline = Deadline.after(RESPONSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
