@@ -20,8 +20,10 @@ A move's failure is stored in `apply/failures` as soon as the driver reports it.
 | A further event in the journal | It covers the outage, but nothing can write it after a kill |
 | The shell between `timeout` and the program | A program with its own process group would no longer get the signals of the timeout |
 
+A second model broke the first version twice. SIGTERM to all processes, as from systemd, ended the shell, so `apply` saw an unknown outcome: it now traps that. And under ssh the shell read `~/.bashrc`, which gave moves another environment than inventories: it now reads no startup file.
+
 A move costs two more processes. A driver in Java whose work outlives a killed process must override `findFailure` or `performMigration`.
 
 ## Tests
 
-`ApprovedGoalsTest.aMoveThatFailsOnItsTargetBeforeAnOutageOfTheInventoryIsReported` and `aFailureThatThePlatformShowsOnTheTargetIsReportedAfterAKill`, `CommandDriverTest.aFailureIsRecordedAfterTheCallerHasLeft`, and `OpenStackDriverTest.inventoryShowsAServerThatHasFailedAfterTheMigrationOfAnotherProcess`.
+`ApprovedGoalsTest.aMoveThatFailsOnItsTargetBeforeAnOutageOfTheInventoryIsReported` and `aFailureThatThePlatformShowsOnTheTargetIsReportedAfterAKill`, `CommandDriverTest.aFailureIsRecordedAfterTheCallerHasLeft`, `aFailureAfterSigtermToAllProcessesIsReported` and `aMoveReadsNoStartupFileOfTheShell`, and `OpenStackDriverTest.inventoryShowsAServerThatHasFailedAfterTheMigrationOfAnotherProcess`.

@@ -26,8 +26,9 @@ final class SupervisedProgram {
 
     private static final List<String> SUPERVISOR = List.of("timeout", "--kill-after=10s");
     private static final int PROGRAM_INDEX = SUPERVISOR.size() + 1;
-    /** Runs its arguments, and writes a status that is a failure to the file $0. */
+    /** Runs its arguments, and writes a status that is a failure to the file $0. It outlasts a signal to all processes. */
     private static final String RECORDING_SCRIPT = """
+            trap : HUP INT TERM
             "$@" && exit
             status=$?
             if ((status <= %d && status != %d)); then
@@ -55,11 +56,13 @@ final class SupervisedProgram {
     /** {@code failureFile} gets a failure even if this process has ended by then. */
     ProcessBuilder createBuilder(List<String> arguments, Duration timeout, Optional<Path> failureFile) {
         List<String> command = new ArrayList<>();
-        // Without a duration, timeout only gives the shell its own process group.
+        // Without a duration, timeout only gives the shell its own process group. With -p, it reads no BASH_ENV.
         failureFile.ifPresent(file -> command.addAll(List.of(
                 "timeout",
                 "0",
                 "bash",
+                "--norc",
+                "-p",
                 "-c",
                 RECORDING_SCRIPT,
                 file.toAbsolutePath().toString())));

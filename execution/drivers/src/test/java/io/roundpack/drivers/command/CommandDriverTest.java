@@ -13,6 +13,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -80,6 +84,45 @@ class CommandDriverTest {
         } else {
             assertThat(failureFile).doesNotExist();
         }
+    }
+
+    @Test
+    void aFailureAfterSigtermToAllProcessesIsReported() throws IOException {
+        CommandDriver driver = createDriver("trap 'exit 1' TERM; touch started; while :; do sleep 0.05; done");
+        FutureTask<Boolean> call = new FutureTask<>(() -> {
+            driver.performMigration(new Migration("web", "a", "b"), TIMEOUT, directory.resolve("failure"));
+            return true;
+        });
+        new Thread(call).start();
+        await().atMost(TIMEOUT).until(() -> Files.exists(directory.resolve("started")));
+
+        ProcessHandle.current()
+                .descendants()
+                .filter(process -> process.info().commandLine().orElse("").contains(directory.toString()))
+                .toList()
+                .forEach(ProcessHandle::destroy);
+
+        assertThatThrownBy(call::get).hasCauseInstanceOf(ActionFailedException.class);
+        assertThat(directory.resolve("failure")).exists();
+    }
+
+    @Test
+    void aMoveReadsNoStartupFileOfTheShell() throws IOException, InterruptedException {
+        Path startupFile = Files.writeString(directory.resolve(".bashrc"), "exit 9\n");
+        ProcessBuilder builder = new SupervisedProgram(Path.of("/bin/true"))
+                .createBuilder(List.of(), TIMEOUT, Optional.of(directory.resolve("failure")));
+        builder.environment()
+                .putAll(Map.of(
+                        "HOME",
+                        directory.toString(),
+                        "SSH_CLIENT",
+                        "x",
+                        "SHLVL",
+                        "0",
+                        "BASH_ENV",
+                        startupFile.toString()));
+
+        assertThat(builder.start().waitFor()).isZero();
     }
 
     @Test
