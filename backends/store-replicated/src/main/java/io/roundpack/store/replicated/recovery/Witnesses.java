@@ -54,8 +54,17 @@ final class Witnesses {
     boolean isCurrentPair(ProbeReply peerReply, MemberBinding binding) {
         return peerReply.getTrustedDisk()
                 || ((binding.knowsReplacementsOf(peerReply) || (isCopy(ownReply) && isCopy(peerReply)))
+                        && matchesOwnRecord(peerReply)
                         && Collections.disjoint(
                                 supersededIndexes, List.of(ownReply.getMasterIndex(), peerReply.getMasterIndex())));
+    }
+
+    /** A confirmed directory may have lost its log, so its record counts here even against a newer log. Without both, it knows nothing. */
+    private boolean matchesOwnRecord(ProbeReply peerReply) {
+        return ownReply.getUnconfirmed()
+                || (ownReply.containsDirectoryByIndex(peerReply.getMasterIndex())
+                        ? !recordsOtherDirectory(peerReply, ownReply)
+                        : ownReply.getLog().getLastEntryIndex() >= 0);
     }
 
     /** Returns whether the superseded directories and the empty logs are a majority of {@code voters}, unlike the empty ones alone. */
@@ -82,11 +91,15 @@ final class Witnesses {
 
     /** The record of a witness whose log is not newer may itself be old. */
     private static boolean isSuperseded(ProbeReply reply, ProbeReply witness) {
+        return recordsOtherDirectory(reply, witness)
+                && !reply.getTrustedDisk()
+                && RecoveryGuard.isNewer(witness.getLog(), reply.getLog());
+    }
+
+    private static boolean recordsOtherDirectory(ProbeReply reply, ProbeReply witness) {
         MemberDirectory lastDirectory = witness.getDirectoryByIndexMap().get(reply.getMasterIndex());
         return lastDirectory != null
                 && !lastDirectory.getAddress().equals(reply.getAddress())
-                && !reply.getDirectoryIdsList().contains(lastDirectory.getId())
-                && !reply.getTrustedDisk()
-                && RecoveryGuard.isNewer(witness.getLog(), reply.getLog());
+                && !reply.getDirectoryIdsList().contains(lastDirectory.getId());
     }
 }

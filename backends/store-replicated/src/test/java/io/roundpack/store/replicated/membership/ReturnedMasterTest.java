@@ -9,6 +9,7 @@ import io.roundpack.store.replicated.ReplicaFixture;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
 import io.roundpack.store.replicated.proto.StoredMember;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -53,15 +54,20 @@ class ReturnedMasterTest extends ReplicaFixture {
 
     /** Master 1 has an outdated {@code --cluster}, and reaches only the returned master 2, whose log excludes master 0. */
     @ParameterizedTest
-    @ValueSource(strings = {"empty", "copy", "intact"})
+    @ValueSource(strings = {"empty", "copy", "intact", "damaged log", "damaged log, no member"})
     void replacedMasterIsNotTheOnlyWitness(String disk) throws IOException {
         startClusterWithSpares(3);
         excludeMaster0(2);
         copyDirectory(cluster.getDirectory(1), root.resolve("backup"));
         replaceMasters(0, 1, 3);
         excludeMaster0(3);
-        if (!disk.equals("intact")) {
+        if (disk.startsWith("damaged log")) {
+            Damage.FLIPPED_BYTE.applyTo(listFiles(1, "log_.*"));
+        } else if (!disk.equals("intact")) {
             deleteDirectory(cluster.getDirectory(1));
+        }
+        if (disk.endsWith("member")) {
+            Files.delete(cluster.getDirectory(1).resolve(MemberBinding.MEMBER_FILE));
         }
         if (disk.equals("copy")) {
             copyDirectory(root.resolve("backup"), cluster.getDirectory(1));
