@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -18,7 +19,21 @@ import java.util.stream.Stream;
 public final class ComputePool {
     private static final ForkJoinPool POOL = new ForkJoinPool();
 
+    /** On a busy machine, the two thread switches take longer than the few records of a small run. */
+    private static final int MIN_PARALLEL_COUNT = 3;
+
     private ComputePool() {}
+
+    /** Applies {@code function} to {@code elements} in parallel, unless they are few, and returns the results in order. */
+    public static <T, R> List<R> mapElements(List<T> elements, Function<T, R> function) {
+        Stream<R> results = elements.stream().map(function);
+        return elements.size() < MIN_PARALLEL_COUNT ? results.toList() : collectInParallel(results);
+    }
+
+    /** As {@link #startTask(Supplier)}, but the caller of the supplier runs a task on few elements itself. */
+    public static <T> Supplier<T> startTask(int elementCount, Supplier<T> task) {
+        return elementCount < MIN_PARALLEL_COUNT ? task : startTask(task);
+    }
 
     /** Evaluates {@code stream} in parallel, and returns its elements in order. */
     public static <T> List<T> collectInParallel(Stream<T> stream) {

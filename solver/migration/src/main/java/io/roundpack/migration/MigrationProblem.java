@@ -61,7 +61,7 @@ public final class MigrationProblem implements MigrationPhase {
 
     /** Returns the migration phase of a serialized {@link ProblemRecord}, if it has one. */
     public static Optional<Refinement> parse(ByteString definition) {
-        ProblemRecord record = PackingRecords.parseMessage(ProblemRecord.parser(), definition);
+        ProblemRecord record = PackingRecords.parseSharedProblem(definition);
         return record.getMigration().isEmpty() ? Optional.empty() : Optional.of(MigrationPhase.fromRecord(record));
     }
 

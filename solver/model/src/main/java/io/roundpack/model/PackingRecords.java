@@ -1,5 +1,6 @@
 package io.roundpack.model;
 
+import com.google.common.collect.MapMaker;
 import com.google.common.primitives.ImmutableIntArray;
 import com.google.common.primitives.ImmutableLongArray;
 import com.google.common.primitives.Ints;
@@ -18,11 +19,43 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** Converts instances and placements to and from their stored form. */
 public final class PackingRecords {
+    /**
+     * The two phases of a run are built from the same bytes, and each retains what it has decoded, so they share it. Keys are compared
+     * by identity, and an entry lives only as long as its value is in use.
+     */
+    private static final Map<ByteString, ProblemRecord> RECORDS = createWeakMap();
+
+    private static final Map<ProblemRecord, Instance> INSTANCES = createWeakMap();
+
     private PackingRecords() {}
+
+    private static <K, V> Map<K, V> createWeakMap() {
+        return new MapMaker().weakKeys().weakValues().makeMap();
+    }
+
+    /** Decodes a serialized {@link ProblemRecord}, or returns the record that is in use for this object. */
+    public static ProblemRecord parseSharedProblem(ByteString definition) {
+        return getOrCompute(RECORDS, definition, bytes -> parseMessage(ProblemRecord.parser(), bytes));
+    }
+
+    /** As {@link #toInstance}, or returns the instance that is in use for this object. */
+    public static Instance toSharedInstance(ProblemRecord record) {
+        return getOrCompute(INSTANCES, record, PackingRecords::toInstance);
+    }
+
+    private static <K, V> V getOrCompute(Map<K, V> values, K key, Function<K, V> function) {
+        V value = values.get(key);
+        if (value == null) {
+            value = function.apply(key);
+            values.put(key, value);
+        }
+        return value;
+    }
 
     public static ProblemRecord toRecord(Instance instance) {
         ProblemRecord.Builder record = ProblemRecord.newBuilder();

@@ -49,7 +49,7 @@ public final class PackingProblem implements SearchProblem {
 
     public PackingProblem(ProblemRecord record) {
         this.record = record;
-        instance = PackingRecords.toInstance(record);
+        instance = PackingRecords.toSharedInstance(record);
         rootTypes = new RootTypes(instance);
         addingRoot =
                 rootTypes.getNode().withHosts(rootTypes.getNode().getHosts().allowAddedHosts());
@@ -59,7 +59,7 @@ public final class PackingProblem implements SearchProblem {
 
     /** Creates the problem from a serialized {@link ProblemRecord}. */
     public static SearchProblem parse(ByteString definition) {
-        ProblemRecord record = PackingRecords.parseMessage(ProblemRecord.parser(), definition);
+        ProblemRecord record = PackingRecords.parseSharedProblem(definition);
         return record.hasFailureRules() ? new RuleProblem(record, PackingProblem::new) : new PackingProblem(record);
     }
 

@@ -156,9 +156,13 @@ public final class RoundMerger {
                 "The job returned %s results for %s tasks.",
                 results.size(),
                 schedule.tasks().size());
-        ComputePool.collectInParallel(IntStream.range(0, results.size())
-                        .filter(index -> results.get(index).isPresent())
-                        .mapToObj(index -> checkResult(index, results.get(index).orElseThrow())))
+        List<Integer> completeIndexes = IntStream.range(0, results.size())
+                .filter(index -> results.get(index).isPresent())
+                .boxed()
+                .toList();
+        ComputePool.mapElements(
+                        completeIndexes,
+                        index -> checkResult(index, results.get(index).orElseThrow()))
                 .forEach(this::recordResult);
         mergeStandaloneOutputs();
         int objective = incumbent.objective();
@@ -172,7 +176,7 @@ public final class RoundMerger {
                 objective);
         RoundCovers roundCovers = new RoundCovers(schedule.inputs(), Arrays.asList(covers));
         Supplier<List<TreeSubtrees>> closedBoundSubtrees =
-                ComputePool.startTask(() -> roundCovers.encodeClosedBoundSubtrees(refutedTreeIds));
+                ComputePool.startTask(results.size(), () -> roundCovers.encodeClosedBoundSubtrees(refutedTreeIds));
         Frontier frontier = roundCovers.updateFrontier(previous.proof().frontier());
         if (hasHeuristicClosedRoot) {
             // Before round 1, the root is the whole frontier.

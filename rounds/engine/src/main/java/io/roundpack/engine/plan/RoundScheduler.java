@@ -125,7 +125,7 @@ public final class RoundScheduler {
         return new RoundSchedule(
                 request,
                 inputs,
-                ComputePool.collectInParallel(drafts.stream().map(draft -> encodeTask(draft, shared.id()))),
+                ComputePool.mapElements(drafts, draft -> encodeTask(draft, shared.id())),
                 hints.content().isEmpty() ? List.of(spec, shared) : List.of(spec, shared, hints));
     }
 

@@ -158,7 +158,7 @@ public final class Frontier {
         }
         partitionInterval(position, ranges.size(), pending);
         List<Segment> allSegments = new ArrayList<>(segments);
-        allSegments.addAll(ComputePool.collectInParallel(pending.stream().map(this::encodeSegment)));
+        allSegments.addAll(ComputePool.mapElements(pending, this::encodeSegment));
         allSegments.sort(Comparator.comparingInt(segment -> segment.interval().start()));
         return new Frontier(ranges, allSegments);
     }

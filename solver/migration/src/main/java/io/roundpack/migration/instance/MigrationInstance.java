@@ -46,7 +46,7 @@ public final class MigrationInstance {
 
     public MigrationInstance(ProblemRecord problem) {
         this.problem = problem;
-        instance = PackingRecords.toInstance(problem);
+        instance = PackingRecords.toSharedInstance(problem);
         record = PackingRecords.parseMessage(MigrationRecord.parser(), problem.getMigration());
         hosts = new HostTable(instance, record, problem.getCurrentHostTypesList());
         vms = IntStream.range(0, record.getVmsCount())

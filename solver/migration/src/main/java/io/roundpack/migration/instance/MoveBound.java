@@ -2,6 +2,7 @@ package io.roundpack.migration.instance;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.math.LongMath;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -70,9 +71,12 @@ public final class MoveBound {
     /** Returns an upper bound on the size of a feasible subset of one host's {@code vms}. */
     private static int countStayingVms(MigrationInstance migrationInstance, List<RunningVm> vms) {
         Multiset<Integer> groups = HashMultiset.create();
-        vms.forEach(vm -> Arrays.stream(vm.groups).forEach(groups::add));
-        int largestGroupSize =
-                groups.entrySet().stream().mapToInt(Multiset.Entry::getCount).reduce(1, Math::max);
+        int largestGroupSize = 1;
+        for (RunningVm vm : vms) {
+            for (int group : vm.groups) {
+                largestGroupSize = Math.max(largestGroupSize, groups.add(group, 1) + 1);
+            }
+        }
         int count = vms.size() - (largestGroupSize - 1);
         for (int dimension = 0; dimension < migrationInstance.getInstance().getDimensionCount(); dimension++) {
             count = Math.min(
@@ -84,8 +88,16 @@ public final class MoveBound {
     }
 
     private static int countFittingVms(List<RunningVm> vms, int dimension, long capacity) {
-        long[] demands =
-                vms.stream().mapToLong(vm -> vm.demands[dimension]).sorted().toArray();
+        long totalDemand = 0;
+        long[] demands = new long[vms.size()];
+        for (int index = 0; index < demands.length; index++) {
+            demands[index] = vms.get(index).demands[dimension];
+            totalDemand = LongMath.saturatedAdd(totalDemand, demands[index]);
+        }
+        if (totalDemand < capacity) {
+            return demands.length;
+        }
+        Arrays.sort(demands);
         int count = 0;
         for (long residual = capacity; count < demands.length && demands[count] <= residual; count++) {
             residual -= demands[count];
