@@ -18,9 +18,6 @@ Models noted these while they tested or fixed the code. None has a test. "Seen" 
 ## Deadlines and overload
 
 - More time can give a worse first round: 30,000 VMs on three cores had 3,688 hosts after 12 s and 3,967 after 16 s (seen, as in 0.8.0).
-- `CpuContention` counts the command's own threads as other processes, and reported a slowdown of 5 on one idle core (seen).
-- A staged result replaces the stop `cancelled` by `deadline` (seen), and states the whole deadline as its wall time.
-- 100,000 VMs on two shared cores with 36 or 40 s were late in 3 of 9 runs, and in 1 of 4 with 0.8.0 (seen). Five profiled runs did not repeat it.
 - For a cluster that is fetched by id, `--max-hosts` answers for that cluster alone, and `resume --max-moves` is refused.
 - A client with 2,000 runs whose machine had lost two thirds of its 8 cores was [late for 118 of them](first-plans.md#on-real-machines), by up to 4.7 s (seen).
 - In an overload, about 4% of the nights end with exit status 5 for their moves. Their later rounds rank as improvements, like those of nights that have exit status 0 (seen).

@@ -4,7 +4,7 @@
 (30,000 VMs and 16 s: no search, and an end after 7 s). A low one gave a late result (250,000 VMs and 90 s: 105 s). On a busy machine the first round was planned for 2 ns
 per work unit, took 13 to 50, and lost all its tasks.
 
-## What was built
+## The first version, for single local runs
 
 1. `ResultStager` keeps the result of a recent round in memory, checked and formatted. `StagingSchedule` limits the estimate to a fifth of the time, and extends the reserve by the measured staging.
    The last round's result races the deadline, and the staged one replaces it if it loses and no later round has changed the result.
@@ -14,7 +14,7 @@ per work unit, took 13 to 50, and lost all its tasks.
 
 The changes were measured together, before the first staging counted twice. [The manual](../docs/design/rounds.md#the-deadline) has the rules.
 
-## Measurements
+### Measurements
 
 All ran on a shared machine, once each unless a count is given. "Busy" is four cores with about five to nine runnable threads each, on which both versions ran at the same time.
 
@@ -32,7 +32,7 @@ All ran on a shared machine, once each unless a count is given. "Busy" is four c
 
 The last row is within the machine's noise. The row of 40 s shows a cost of using the time: a tighter incumbent is harder to reach with few moves.
 
-## Options and wrong guesses
+### Options and wrong guesses
 
 | Idea | Verdict |
 |---|---|
@@ -44,16 +44,61 @@ The last row is within the machine's noise. The row of 40 s shows a cost of usin
 | Stop staging when the search ends | A search that ended at once left its slow repair unprotected, and 15 s became 18. The first staging now runs beside it |
 | Let a task return what it has at the job's limit | Not built. A task would no longer be a function of its input |
 
+## Clusters, sites, and a better last round
+
+The first version left four faults: runs on a cluster and sites had only the estimate, a better last round could be late, a lost first round left a third of the time unused, and the driver's merge obeyed no signal.
+
+| Change | Alternatives |
+|---|---|
+| A cluster gets the end of its search with a reserve of at most a fifth. Its client stages as a local command does, and sends the measured end with `LimitSearch` | `ResumeRun` can move a deadline, but restarts the driver, which loses the first round and may repeat the trial process. A measurement before the submission delays the search by round 0 and one output. Neither was built |
+| The runs of a site stage on one pool. Their times add up, with that of one trial of the totals | Racing the totals too would need staged records behind those that the clusters have already published. Not built |
+| The staged result is published whenever the last one is late | Waiting keeps the better plan and misses the deadline. An output cannot obey a timeout, because it must replay every move. The later round stays committed, the `cause` says so, and `resume` delivers it |
+| A run whose staged result has status 5 searches on into its reserve | A smaller reserve for all runs would lose the output of searched plans. Before an overtime round, a local driver waits for the staging of its last round, which may already be executable |
+| A last result reuses the checked plan of the staging, and at the floor it is the staging | Otherwise the two outputs of round 0 share the cores |
+| A cancellation interrupts the merge and the planning of a round of moves. A signal ends the client's repair after 2 s | Publishing the staged result soon after a signal would replace the best plan by an old one, although the deadline is far |
+
+### Measurements
+
+Each is one run on a machine that others used, with three cores unless stated. "Before" is the first version. The seeds are those of random inputs that combine the features.
+
+| Input and deadline | Before | Now |
+|---|---|---|
+| 30,000 VMs on a cluster of two slots, 20 s | Status 5 without a search, after 12.5 s | Executable after 17.4 s, 3,768 of 3,967 hosts |
+| The same, 14 s | Status 5 after 8.5 s | Executable after 13.3 s, 3,718 hosts |
+| 100,000 VMs on that cluster, 45 s | 17,969 hosts and 20,084 moves, after 27.7 s | 17,467 hosts and 14,136 moves, after 41.3 s. The solver had changed too |
+| 100,000 VMs on two cores, 28, 36 and 40 s | Status 5, 5 and 0, after 24.4, 27.7 and 29.6 s | Status 5, 5 and 0, after 26.2, 33.7 and 37.0 s. The first published round 0 in place of a later round |
+| 82,000 VMs with spread groups, 90 s | Status 5 with 24 s unused | Status 5 with 6 s unused |
+| The same, SIGTERM 1 s after round 0 | A result after 29 s, with status 0 | After 10.5 s, with status 5 |
+
+### Wrong guesses
+
+| Guess | What happened |
+|---|---|
+| The wall time of a staging predicts the last output | The stagings of 40 clusters shared three cores with three workers. Their sum ended the search after 34 of 90 s, ten clusters had no search, and 34 s stayed unused. Without the wait for the workers, the site is executable after 78 s |
+| All waiting for the command's own threads ends with the search | On two cores a staging then counted 8.4 s and took about 11, because the compiler and the collector stay. Only the CPU time of the workers is subtracted |
+| Only a run with a staged result needs overtime | A cluster whose first staging was still queued got the reserve of the others, and no round |
+| Counting the command's own threads as a slowdown was only a bug | It gave each of 40 clusters a factor of 15, which let all of them complete a first round. `LocalWorkers.computeSharingFactor` now does that on purpose |
+
+The late runs of 100,000 VMs on two cores, 3 of 9 with the first version, did not repeat in three more runs of either version, so their cause is unproven. That version waited without a limit for
+the output of a better round, beside a merge that it could not stop. Both waits are gone.
+
+### A search on the client of a saturated cluster
+
+This was not built, because no variant is safe.
+
+| Variant | Why not |
+|---|---|
+| Commit local rounds in the directory | The cluster continues the same run, so the two ledgers diverge, and `fetch` refuses the directory |
+| Cancel the run on the cluster, and continue it locally | Every other client then gets a cancelled run, although a worker may be free a second later |
+| Search in memory, and keep only the plans | `solve` runs without the optimizing compiler, so this needs worker processes. The nights of one cron host have one deadline, so all would start theirs at once, just before their outputs. The result would also differ from that of a `fetch`, and its ledger would show no search |
+
+`resume --backend local` does the second by hand.
+
 ## What remains
 
-- **Clusters and sites have only the estimate,** so its constants are not deleted. A cluster needs a call that moves the end of its search once the client has measured its output.
-  A site needs staged totals. A local run also keeps the estimate as its least reserve, up to the fifth, because the proof check runs in it.
-- **A large run whose first round is lost can still leave a third of its time,** because the reserve is that of a searched plan: 100,000 VMs on two cores ended after 24 of 36 s.
-- **Unexplained late runs.** On those two cores, with 36 or 40 s, 3 of 9 runs were late by 3 to 31 s, and 1 of 4 of release 0.8.0 by 65 s. Other processes may have used the cores. Five runs under a profiler did not repeat it.
-- **The floor is still high for some inputs.** 100,000 VMs with their own `allowed_hosts` and `--tolerate-failures 1` need 76 s for reading, round 0 and one output.
-- **A saturated cluster still gives status 5,** while the client's cores are idle. The client could search from round 0, and keep the plans in its result.
-- **A staging is the wrong measure once a round of moves has committed,** because it has ordered moves that the last result finds ordered. Timing the fallback apart would return that time to the search.
-- **A better last round can still be late.** The first version published the staged result of any earlier round, and [replaced a searched plan by round 0](bugs/staged-round-zero-replaces-searched-plan.md).
-  Keeping both promises needs an output that obeys a timeout.
-- **Ordering moves obeys neither a timeout nor SIGTERM.** The first merge of a pass orders the incumbent on the driver, without a reserve. Each sharded instance should get the task `INCUMBENT`.
+- **The estimate is not deleted.** It decides whether a run stages and when it begins. A burst of runs in one process and a site of over 128 clusters have only the estimate, because staging would double their outputs.
+- **The floor is high for some inputs.** 82,000 VMs with `--minimize cost` and `--window` needed 45 s on three busy cores, most of it to order the moves of round 0.
+- **The totals of a site do not race the deadline.** They have a measured reserve, which limits on the totals can exceed if they select much larger plans.
+- **A staging is the wrong measure once a round of moves has committed,** until the next one. It has ordered moves that the last result finds ordered: 22 s against 7 s at 82,000 VMs.
+- **A leader does not interrupt the merge of a cancelled run.** Its client does not wait for it.
 - **A reloaded driver forgets its measurements,** although the last manifest has them. A local resume also keeps a Slurm run's `--launch-cost`, and ends that much earlier.

@@ -7,4 +7,4 @@
 - **Fix.** [A staged result](../staged-result.md) protects the deadline, so the estimate takes at most a fifth. A first round is planned for the measured contention, with a margin.
   `RoundReport.hasSearchResult` is the one test of whether a round has searched.
 - **Test.** `StagedResultTest`, `StagingScheduleTest` and `FirstResultTest`.
-- **Still open** on a cluster, and for an input with several clusters.
+- **Clusters and sites** [followed later](estimate-ends-search-of-cluster-and-site.md).
