@@ -17,6 +17,8 @@ public final class StagedDive {
     private static final double STAGE_COUNT = 2;
 
     private static final double FIXED_SHARE = 0.06;
+    /** A task that reaches them with less of its budget leaves the backtracking to the next round. */
+    private static final double MIN_FINAL_WORK_SHARE = 0.5;
 
     private static final int CHECKPOINT_COLUMNS_PER_TYPE = 3;
     private static final int MAX_ITERATION_COUNT = 1000;
@@ -37,19 +39,21 @@ public final class StagedDive {
             node = node.fixHosts(WarmStartRecords.toPatterns(checkpoint.getFixedHosts()))
                     .withSolution(WarmStartRecords.toWarmStart(checkpoint.getWarmStart()));
         }
-        if (node.residual.getTypeCount() <= MAX_FINAL_TYPE_COUNT) {
-            BacktrackingDive.searchPlacement(node, incumbent, random, budget);
-            return DiveCheckpoint.getDefaultInstance();
-        }
-        double stepWorkPerType = FIXED_SHARE * STAGE_COUNT * budget.getRemaining() / root.getTypeCount();
-        do {
+        long stageWork = budget.getRemaining();
+        double stepWorkPerType = FIXED_SHARE * STAGE_COUNT * stageWork / root.getTypeCount();
+        while (node.residual.getTypeCount() > MAX_FINAL_TYPE_COUNT
+                && budget.getRemaining() > stepWorkPerType * node.residual.getTypeCount() / 2) {
             node = node.fixBestColumns(FIXED_SHARE, true, random);
             WorkBudget slice = budget.createSlice((long) (stepWorkPerType * node.residual.getTypeCount()));
             node = node.solveCoarseLp(MAX_STEP_SIZE, MAX_ITERATION_COUNT, random, slice);
-        } while (node.residual.getTypeCount() > MAX_FINAL_TYPE_COUNT
-                && budget.getRemaining() > stepWorkPerType * node.residual.getTypeCount() / 2);
+        }
         node.completeByFirstFit(node.solution.roundColumns(), incumbent);
         if (node.residual.getTypeCount() == 0) {
+            return DiveCheckpoint.getDefaultInstance();
+        }
+        if (node.residual.getTypeCount() <= MAX_FINAL_TYPE_COUNT
+                && budget.getRemaining() >= MIN_FINAL_WORK_SHARE * stageWork) {
+            BacktrackingDive.searchPlacement(node, incumbent, random, budget);
             return DiveCheckpoint.getDefaultInstance();
         }
         return DiveCheckpoint.newBuilder()

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 
 class StagedDiveTest {
     @Test
-    void diveOfThreeThousandTypesEndsNearTheLpWithinFourTasks() {
+    void diveOfThreeThousandTypesEndsNearTheLpWithinThreeTasks() {
         SolvedInstance solved = new SolvedInstance(RandomInstances.create(1, 3000, 3, 100_000, 5));
         Incumbent incumbent = solved.createFirstFitIncumbent(1);
         SeededRandom random = new SeededRandom(1);
@@ -25,7 +25,7 @@ class StagedDiveTest {
         } while (checkpoint.hasFixedHosts());
 
         solved.assertFeasible(incumbent);
-        assertThat(taskCount).isBetween(3, 4);
+        assertThat(taskCount).isBetween(2, 3);
         assertThat(incumbent.getHostCount()).isLessThanOrEqualTo(solved.computeRoundedUpLpValue() + 1);
     }
 }
