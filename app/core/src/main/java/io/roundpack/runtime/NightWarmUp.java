@@ -3,7 +3,6 @@ package io.roundpack.runtime;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Ticker;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import com.google.protobuf.ByteString;
 import io.roundpack.engine.CommittedRun;
 import io.roundpack.engine.DriverEnvironment;
 import io.roundpack.engine.DriverStep;
@@ -14,11 +13,15 @@ import io.roundpack.engine.SearchTaskFunction;
 import io.roundpack.engine.plan.PlanningOptions;
 import io.roundpack.migration.MigrationRecords;
 import io.roundpack.migration.MoveLimits;
+import io.roundpack.model.PackingRecords;
+import io.roundpack.model.Workload;
+import io.roundpack.records.packing.ProblemRecord;
 import io.roundpack.store.InMemoryRunStore;
 import java.io.IOException;
 import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Solves sample nights until the JIT compiler has little left to do. A worker that meets a burst of runs with cold code spends a
@@ -36,6 +39,21 @@ final class NightWarmUp {
     private static final List<Integer> VM_COUNTS = List.of(200, 200, 200, 600);
     private static final long TASK_BUDGET = 100_000_000;
 
+    /** Such nights are rare, so nearly every one of their tasks is the first of its kind on its worker. They are among the slowest of a burst. */
+    private static final Set<Integer> MEASURED_BATCHES = Set.of(1, 2);
+
+    private static final int MEASURED_VM_COUNT = 400;
+    private static final long MEASURED_TASK_BUDGET = 300_000_000;
+    private static final int MEASURED_ROUND_COUNT = 6;
+    private static final List<String> MEASURED_DISABLED_KINDS = List.of(
+            "count_prover",
+            "root_lp",
+            "local_search",
+            "backtracking_dive",
+            "recombination",
+            "pool_tree",
+            "packing_tree");
+
     private NightWarmUp() {}
 
     static void solveNights() throws IOException, InterruptedException {
@@ -46,6 +64,9 @@ final class NightWarmUp {
             for (int index = 0; index < NIGHTS_PER_BATCH; index++) {
                 int roundCount = index == NIGHTS_PER_BATCH - 1 ? MAX_ROUND_COUNT : 1;
                 solveNight(batch * NIGHTS_PER_BATCH + index, TASK_BUDGET, roundCount);
+            }
+            if (MEASURED_BATCHES.contains(batch)) {
+                proveMeasuredNight(batch);
             }
             long compilationMillis = compiler.getTotalCompilationTime() - startMillis;
             if ((double) compilationMillis
@@ -58,10 +79,25 @@ final class NightWarmUp {
     /** Runs up to {@code roundCount} rounds after round 0. */
     @CanIgnoreReturnValue
     static CommittedRun solveNight(int seed, long budget, int roundCount) throws IOException, InterruptedException {
-        ByteString problem = MigrationRecords.createProblemRecord(
-                        SampleWorkload.createNight(VM_COUNTS.get(seed % VM_COUNTS.size()), seed), MoveLimits.DEFAULT)
-                .toByteString();
-        RunOptions options = new RunOptions(problem, 0, 2, PlanningOptions.DEFAULT.withBudgetRange(budget, budget));
+        Workload night = SampleWorkload.createNight(VM_COUNTS.get(seed % VM_COUNTS.size()), seed);
+        return runRounds(MigrationRecords.createProblemRecord(night, MoveLimits.DEFAULT), budget, roundCount);
+    }
+
+    /** Runs the provers, repairs and trees of a night without size classes. */
+    @CanIgnoreReturnValue
+    static CommittedRun proveMeasuredNight(int seed) throws IOException, InterruptedException {
+        ProblemRecord.Builder problem =
+                PackingRecords.toRecord(SampleWorkload.createMeasuredWorkload(MEASURED_VM_COUNT, seed)
+                                .getInstance())
+                        .toBuilder();
+        problem.getParametersBuilder().addAllDisabledKinds(MEASURED_DISABLED_KINDS);
+        return runRounds(problem.build(), MEASURED_TASK_BUDGET, MEASURED_ROUND_COUNT);
+    }
+
+    private static CommittedRun runRounds(ProblemRecord problem, long budget, int roundCount)
+            throws IOException, InterruptedException {
+        RunOptions options =
+                new RunOptions(problem.toByteString(), 0, 2, PlanningOptions.DEFAULT.withBudgetRange(budget, budget));
         SearchTaskFunction function = TaskCode.createTaskFunction();
         InMemoryRunStore store = new InMemoryRunStore();
         DriverEnvironment environment = new DriverEnvironment(

@@ -67,6 +67,23 @@ final class SampleWorkload {
                 .toList());
     }
 
+    /** Returns VMs without size classes, about four on a host, some of which nearly fill one resource. Only pricing trees prove their bound. */
+    static Workload createMeasuredWorkload(int vmCount, int seed) {
+        SeededRandom random = new SeededRandom(seed);
+        List<Vm> vms = new ArrayList<>();
+        for (int index = 0; index < vmCount; index++) {
+            double size = CAPACITY * (0.1 + 0.6 * random.nextDouble() * random.nextDouble());
+            List<Long> demands = new ArrayList<>();
+            for (int resource = 0; resource < RESOURCE_COUNT; resource++) {
+                double factor = 0.1 + 3.6 * random.nextDouble() * random.nextDouble();
+                demands.add(Math.min(MAX_DEMAND, (long) (size * factor)));
+            }
+            List<String> groups = seed % 2 == 0 && index % 10 < 2 ? List.of("g" + index / 20) : List.of();
+            vms.add(new Vm("vm" + index, index, demands, null, groups, null));
+        }
+        return createWorkload(vms);
+    }
+
     private static Workload createWorkload(List<Vm> vms) {
         List<Resource> resources = new ArrayList<>();
         for (int index = 0; index < RESOURCE_COUNT; index++) {

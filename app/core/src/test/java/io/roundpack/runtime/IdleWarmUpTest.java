@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.roundpack.batch.TaskFunction;
+import io.roundpack.engine.RoundReport;
 import io.roundpack.model.Workload;
+import io.roundpack.records.ledger.TaskKindRecord;
 import java.io.IOException;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
@@ -39,6 +41,14 @@ class IdleWarmUpTest {
 
             assertThat(night.hasCurrentHosts()).isTrue();
         }
+    }
+
+    @Test
+    void measuredNightRunsAProverARepairAndATree() throws IOException, InterruptedException {
+        assertThat(NightWarmUp.proveMeasuredNight(1).readReports(0))
+                .flatMap(RoundReport::taskKinds)
+                .map(TaskKindRecord::getKind)
+                .contains("outlier_prover", "pricing_prover", "repair", "bound_tree");
     }
 
     @Test
