@@ -111,23 +111,17 @@ class RegionSearchTest {
     /** The current hosts are at about 70% load. A placement that ignores them keeps hardly any two neighbors together. */
     @ParameterizedTest(name = "{0}")
     @CsvSource({
-        "region with equal items, true, 4400, 1100, 4, 300",
-        "region with many items on a host, true, 2400, 2400, 24, 50",
-        "night below a region, false, 1200, 1200, 4, 300",
+        "region with many items on a host, true, 2400, 24, 50",
+        "night below a region, false, 1200, 4, 300",
     })
     void incumbentStaysNearTheCurrentHosts(
-            String description, boolean isRegion, int itemCount, int typeCount, int itemsPerHost, int maxDemand)
-            throws Exception {
+            String description, boolean isRegion, int itemCount, int itemsPerHost, int maxDemand) throws Exception {
         Random random = new Random(1);
-        long[][] typeDemands = IntStream.range(0, typeCount)
-                .mapToObj(type -> random.longs(3, maxDemand / 6, maxDemand).toArray())
+        long[][] demands = IntStream.range(0, itemCount)
+                .mapToObj(item -> random.longs(3, maxDemand / 6, maxDemand).toArray())
                 .toArray(long[][]::new);
-        List<long[]> demands = new ArrayList<>();
-        IntStream.range(0, itemCount).forEach(item -> demands.add(typeDemands[item % typeCount]));
-        Collections.shuffle(demands, random);
-        ProblemRecord.Builder problem = PackingRecords.toRecord(
-                new Instance(new long[] {CAPACITY, CAPACITY, CAPACITY}, demands.toArray(long[][]::new)))
-                .toBuilder();
+        ProblemRecord.Builder problem =
+                PackingRecords.toRecord(new Instance(new long[] {CAPACITY, CAPACITY, CAPACITY}, demands)).toBuilder();
         int hostCount = itemCount / itemsPerHost;
         IntStream.range(0, itemCount).forEach(item -> problem.addCurrentHosts(item % hostCount));
         SolverParameters.Builder parameters = isRegion
@@ -147,6 +141,31 @@ class RegionSearchTest {
         assertThat(pairCount)
                 .as("the consecutive items of one current host that still share a host")
                 .isGreaterThan((itemCount - hostCount) / 5);
+    }
+
+    /** Each of 1,100 sizes has four items, and each current host has four items that fit it. */
+    @Test
+    void regionStartsWithEqualItemsOnTheirOwnHosts() throws Exception {
+        int hostCount = 1100;
+        List<long[]> demands = new ArrayList<>();
+        IntStream.range(0, 4 * hostCount)
+                .forEach(item -> demands.add(new long[] {1 + item % 100, 1 + item % hostCount / 100}));
+        Collections.shuffle(demands, new Random(1));
+        ProblemRecord.Builder problem =
+                PackingRecords.toRecord(new Instance(new long[] {CAPACITY, CAPACITY}, demands.toArray(long[][]::new)))
+                        .toBuilder();
+        IntStream.range(0, 4 * hostCount).forEach(item -> problem.addCurrentHosts(item % hostCount));
+        InMemoryRunStore store = new InMemoryRunStore();
+
+        runRounds(problem.setParameters(configureRegion(300)), 1_000_000, store, 0, Faults.NONE);
+
+        int[] hosts =
+                PackingRecords.toHosts(new CommittedRun(store).readIncumbent(0).content());
+        assertThat(IntStream.range(hostCount, hosts.length)
+                        .filter(item -> hosts[item] != hosts[item - hostCount])
+                        .count())
+                .as("the consecutive items of one current host that no longer share a host")
+                .isZero();
     }
 
     @Test
