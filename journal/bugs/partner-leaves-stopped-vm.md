@@ -14,8 +14,8 @@ A pin exempts its whole affinity group from restarts, so that fix only reserved 
 
 Without a tolerated failure there are no restarts, so the VM is pinned again.
 
-With one, the bug is open. The partner needs a fixed host in the placement and free hosts for its restart, but the search, the bounds and both checkers know one set of hosts for each item. The earlier fix stays, because a missing restart with exit status 0 is worse than a refused night.
+With one, the partner needs a fixed host in the placement and free hosts for its restart. That came with [a later fix](outside-partner-restricts-restarts.md).
 
 ## Tests
 
-`StoppedVmRunTest.runningPartnerOfAStoppedVmThatStaysKeepsItsHost`. `partnerThatNeedsARestartKeepsTheHostOfAStoppedVm` is expected to fail.
+`StoppedVmRunTest.runningPartnerOfAStoppedVmThatStaysKeepsItsHost` and `partnerThatNeedsARestartKeepsTheHostOfAStoppedVm`.

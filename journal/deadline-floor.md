@@ -1,0 +1,42 @@
+# The floor of the deadline
+
+## The problem
+
+Reading, round 0 and one output cannot be cut short, so every run with a shorter deadline is late. [The hardware's limit](large-run-ends.md#the-problem) for 100,000 VMs is about 1.5 s at either end.
+The floor is lower now, but still about ten times that. `ShortDeadlineTest` is still expected to fail.
+
+The numbers are seconds of CPU of the whole command, from paired runs at the same time on two cores of a machine with two or three times as many busy threads as cores. Wall times on an idle machine were not measured.
+
+## What gained
+
+| Change | Input | Before | After |
+|---|---|---|---|
+| Indexes instead of scans for each cluster, one object for each VM and host in the replay, a plan's moving VMs derived once, fast paths for plain labels | 100,000 VMs | 48.2 | 42.5 |
+| Less inlining for a large input (`FreqInlineSize=50`, `InlineSmallCode=500`, `MaxInlineLevel=6`) | 100,000 VMs | 47 | 38 |
+| The same | 20,000 VMs in 100 groups each | 40.3 | 33.6 |
+
+The first change leaves the files byte for byte the same. The optimizing compiler had taken a third of the CPU time, 16 s, and then took 8.
+But the kernels that order the moves ran 8% slower, which costs wall time wherever the compiler has its own core. So the launcher has 100, 1000 and 9. In a pair with the values above, those had the same total (45.7 and 45.9) and 17.7 s on the main thread for 19.0.
+Their effect on `verify --full` was not measured.
+
+With the values of the table and all other changes of that day, 100,000 VMs went from 53.5 to 28.7 s, partly because their round 0 no longer moves a VM. The 20,000 VMs went from 43.2 to 34.7 s.
+
+## What failed
+
+| Attempt | Result |
+|---|---|
+| Only the baseline compiler | 31 s for 46, with the same time in the application's threads. But it slows the proofs' kernels |
+| Higher thresholds for the optimizing compiler, or directives for it | Worse |
+| Another `Tier3BackEdgeThreshold` | No gain |
+| `AlwaysTenure`, or another `MaxTenuringThreshold` | No gain |
+
+## What is left
+
+- 2,000 clusters take 35 to 38 s as before. No method stands out, and 35% of the time is in the kernel, for each cluster's own store and files. One store with one transaction for all clusters would remove that part, and changes the stored format.
+- 250,000 VMs with spread groups took 72 s on those two cores, 45% of it in completing and trimming a plan of moves. That was before the plans' code changed.
+- The reader and the verifier still work on names, and not on columns of integers.
+
+## Stopped VMs
+
+A night of 6,000 VMs with stopped ones took 21 s, and 12 s with 0.8.0.
+The tasks of round 1 that order the moves get a budget that follows their items: 9.0 billion work units for 3,238 moves, against 3.9 billion for 1,185 moves and 2,329 relocations of stopped VMs. That budget was not changed.
