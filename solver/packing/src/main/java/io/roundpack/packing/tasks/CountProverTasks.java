@@ -25,6 +25,8 @@ final class CountProverTasks implements TaskKind {
 
     /** A task that starts from the shared LP spends this share of its budget on its first LP, and more on the proof. */
     private static final double FIRST_LP_SHARE = 0.2;
+    /** That of a task that starts from the prices of shards. An earlier attempt would spend the budget on a weak bound. */
+    private static final double UNSOLVED_LP_SHARE = 0.6;
 
     private static final double PROOF_WORK_RATIO = 2;
 
@@ -92,10 +94,11 @@ final class CountProverTasks implements TaskKind {
     public void runTask(TaskInput input, TaskContext task, WorkBudget budget) {
         ProofGoal goal = input.getCountProver();
         double work = (double) budget.getRemaining();
+        boolean hasSharedLp = task.getHints().getRootLp().getIterationCount() > 0;
         PriceProver prover = new RootLpSolver(task)
                 .proveBound(
                         goal.getMinBound(),
-                        FIRST_LP_SHARE * work,
+                        (hasSharedLp ? FIRST_LP_SHARE : UNSOLVED_LP_SHARE) * work,
                         task.root.hasHostTypes() ? HOST_TYPE_PROOF_WORK_RATIO : PROOF_WORK_RATIO,
                         budget);
         if (goal.getMaxRoundCount() > 0 && !task.summary.hasProposal()) {
