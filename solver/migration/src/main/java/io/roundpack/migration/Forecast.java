@@ -36,6 +36,7 @@ record Forecast(List<RoundOutcome> outcomes, int cost, int bound, double estimat
     private static final double POOR_PLAN_RATIO = 1.15;
 
     private static final int POOR_PLAN_GAP = 12;
+    private static final double REPACK_RATIO = 1.7;
     private static final double MIN_POOR_PLAN_GAIN_SHARE = 0.025;
     /** The share of a settled poor plan's gap that a proof must be able to close to get a round of its own. */
     private static final double MIN_PROVEN_GAP_SHARE = 0.5;
@@ -91,6 +92,11 @@ record Forecast(List<RoundOutcome> outcomes, int cost, int bound, double estimat
     /** Returns whether the hosts are so full that a search from the plan gains more than a further one from the current placement. */
     boolean isPoorPlan() {
         return estimate > 0 && cost > POOR_PLAN_RATIO * Math.max(bound, estimate) + POOR_PLAN_GAP;
+    }
+
+    /** Returns whether the plan is so far above the estimate that auctions will hardly reach its host count. */
+    boolean needsRepack() {
+        return isPoorPlan() && cost > REPACK_RATIO * Math.max(bound, estimate);
     }
 
     /**

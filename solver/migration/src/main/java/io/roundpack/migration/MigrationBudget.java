@@ -30,11 +30,11 @@ record MigrationBudget(int itemCount, boolean limitsMoves, boolean hasCosts) {
     private static final int MIN_REGION_ITEM_COUNT = 20_000;
 
     private static final double MAX_REPACKED_PATTERN_SIZE = 12;
-    /** That of the first pass has one dive, since other tasks try higher prices. That of a later pass has two longer ones. */
+    /** That of the first pass. A large instance has one dive in it, since other tasks try higher prices. */
     private static final long REPACK_WORK_PER_ITEM = 530_000;
 
-    private static final long MIN_REPACK_WORK = 2_000_000_000L;
-    private static final int LATER_REPACK_FACTOR = 3;
+    private static final long MIN_REPACK_WORK = 3_000_000_000L;
+    private static final int LATER_REPACK_FACTOR = 2;
     private static final long MAX_INSTANCE_REPAIR_WORK = 4_000_000_000L;
 
     /** For the incumbent, and for a plan. */

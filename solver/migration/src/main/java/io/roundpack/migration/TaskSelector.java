@@ -233,6 +233,9 @@ final class TaskSelector {
                     migrationBudget.usesShards()
                             ? selectAnnealings(hostCount, searchCount)
                             : selectAuctions(hostCount, searchCount, haveAuctionsFailed, forecast.isPoorPlan()));
+            if (round == 2 && hostCount == minHostCount && forecast.needsRepack()) {
+                tasks.addAll(selectPoorPlanRepacks(searchCount));
+            }
             if (migrationInstance.getRecord().getGoal().getMemoryCost() > 0) {
                 tasks.addAll(Collections.nCopies(searchCount, createTask(Method.MEMORY, hostCount)));
             }
@@ -293,17 +296,6 @@ final class TaskSelector {
                     .setPartIndex(index + (haveFailed ? round : 1))
                     .build());
         }
-        if (isPoor
-                && round == 2
-                && hostCount == minHostCount
-                && migrationBudget.suitsPatternLp(hostCount
-                        / migrationInstance.getInstance().getHostSupply().getMeanCost())) {
-            POOR_PLAN_REPACK_PRICES.stream()
-                    .limit(searchCount)
-                    .forEach(price -> tasks.add(createTask(Method.REPACK, hostCount).toBuilder()
-                            .setMaxHostPrice(price)
-                            .build()));
-        }
         if (haveFailed || isPoor || (round > 2 && !migrationBudget.usesRelaxation())) {
             // These keep the tight patterns of the best plan, which an auction from the current placement rarely finds.
             tasks.add(createTask(Method.PLAN_AUCTION, hostCount).toBuilder()
@@ -312,6 +304,17 @@ final class TaskSelector {
             tasks.add(createTask(Method.IMPROVEMENT, hostCount));
         }
         return tasks;
+    }
+
+    private List<MigrationTask> selectPoorPlanRepacks(int maxCount) {
+        double hostCount =
+                minHostCount / migrationInstance.getInstance().getHostSupply().getMeanCost();
+        return POOR_PLAN_REPACK_PRICES.stream()
+                .limit(migrationBudget.suitsPatternLp(hostCount) ? maxCount : 0)
+                .map(price -> createTask(Method.REPACK, minHostCount).toBuilder()
+                        .setMaxHostPrice(price)
+                        .build())
+                .toList();
     }
 
     /** Only stable prices can be divided among tasks, since a part cannot adjust them. */

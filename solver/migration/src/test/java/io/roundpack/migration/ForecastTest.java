@@ -77,6 +77,13 @@ class ForecastTest {
     }
 
     @Test
+    void onlyAPlanFarAboveItsEstimateNeedsARepack() {
+        assertThat(createForecast(2, 250, 900, 130).needsRepack()).isTrue();
+        assertThat(createForecast(2, 250, 350, 130).needsRepack()).isFalse();
+        assertThat(createForecast(2, 0, 900, 130).needsRepack()).isFalse();
+    }
+
+    @Test
     void instanceWithoutPricesStopsAfterOneRoundWithoutAGain() {
         assertThat(createForecast(2, 0, 200, 50).computeSearchWork()).isPositive();
         assertThat(createForecast(3, 0, 200, 50, 200, 50).computeSearchWork()).isZero();
