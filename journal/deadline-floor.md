@@ -33,7 +33,7 @@ With the values of the table and all other changes of that day, 100,000 VMs went
 ## What is left
 
 - 2,000 clusters take 35 to 38 s as before. No method stands out, and 35% of the time is in the kernel, for each cluster's own store and files. One store with one transaction for all clusters would remove that part, and changes the stored format.
-- 250,000 VMs with spread groups took 72 s on those two cores, 45% of it in completing and trimming a plan of moves. That was before the plans' code changed.
+- 250,000 VMs with spread groups took 72 s on those two cores, 45% of it in completing and trimming a plan of moves. That was before the plans' code changed. They now meet a deadline of 90 s, but with a plan that frees no host.
 - The reader and the verifier still work on names, and not on columns of integers.
 
 ## Stopped VMs

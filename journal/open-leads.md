@@ -14,6 +14,7 @@ Models noted these while they tested or fixed the code. None has a test. "Seen" 
 - An excluded VM in the rack of a disconnected partner still refuses its cluster (seen).
 - With `--tolerate-failures 1`, one standalone host of an RVTools export gives the whole input status 7 (seen).
 - A plan that leaves the spares is compared with the bound on moves of the cheapest cost, so a deadline can give it status 5 (seen).
+- With a tolerated failure, 100,000 VMs with their own lists of hosts [free no host](host-lists.md#the-search-freed-no-host) within a minute (seen).
 
 ## Deadlines and overload
 
@@ -21,7 +22,7 @@ Models noted these while they tested or fixed the code. None has a test. "Seen" 
 - For a cluster that is fetched by id, `--max-hosts` answers for that cluster alone, and `resume --max-moves` is refused.
 - A client with 2,000 runs whose machine had lost two thirds of its 8 cores was [late for 118 of them](first-plans.md#on-real-machines), by up to 4.7 s (seen).
 - In an overload, about 4% of the nights end with exit status 5 for their moves. Their later rounds rank as improvements, like those of nights that have exit status 0 (seen).
-- `apply` on 1,000 clusters starts about 2,000 driver processes at once (seen).
+- Each cluster's `instance.json` lists all skipped clusters, and each VM with a partner outside the plan stores the names of almost all hosts.
 
 ## Apply and the drivers
 
