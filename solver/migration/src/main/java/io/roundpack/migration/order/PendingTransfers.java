@@ -37,8 +37,10 @@ final class PendingTransfers {
 
     /** By host, the changes to its VMs and its pending transfers. */
     private final int[] changeCounts;
-    /** By transfer, that count of its target when it last failed to fit, or -1. */
-    private final int[] blockedChangeCounts;
+    /** By transfer, that count of its target when it was last tested, or -1. */
+    private final int[] testedChangeCounts;
+    /** The transfers that could start at that test. */
+    private final BitSet startable = new BitSet();
 
     private final BitSet finished = new BitSet();
 
@@ -53,8 +55,8 @@ final class PendingTransfers {
                 [Math.max(
                         migrationInstance.getHosts().getListedCount(),
                         sequence.stream().mapToInt(Transfer::targetHost).max().orElse(0) + 1)];
-        blockedChangeCounts = new int[sequence.size()];
-        Arrays.fill(blockedChangeCounts, -1);
+        testedChangeCounts = new int[sequence.size()];
+        Arrays.fill(testedChangeCounts, -1);
         MoveTimes times = new MoveTimes(migrationInstance.getRecord());
         int shareCount = migrationInstance.getRecord().getMaxParallelMoves();
         int[] laterHosts = hostByVm.clone();
@@ -121,13 +123,14 @@ final class PendingTransfers {
     boolean canStart(int index) {
         Transfer transfer = sequence.get(index);
         int changeCount = changeCounts[transfer.targetHost()];
-        if (blockedChangeCounts[index] == changeCount || awaitsOwnUnit(index)) {
-            return false;
+        if (testedChangeCounts[index] != changeCount && !awaitsOwnUnit(index)) {
+            testedChangeCounts[index] = changeCount;
+            startable.set(
+                    index,
+                    loads.canReceive(transfer.targetHost(), transfer.vms(), transfer.usesHeadroom())
+                            && canOvertake(index));
         }
-        boolean canStart =
-                loads.canReceive(transfer.targetHost(), transfer.vms(), transfer.usesHeadroom()) && canOvertake(index);
-        blockedChangeCounts[index] = canStart ? -1 : changeCount;
-        return canStart;
+        return startable.get(index);
     }
 
     private boolean awaitsOwnUnit(int index) {
