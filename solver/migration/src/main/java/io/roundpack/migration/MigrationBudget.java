@@ -40,8 +40,8 @@ record MigrationBudget(int itemCount, boolean limitsMoves, boolean hasCosts) {
     /** For the incumbent, and for a plan. */
     private static final long EXCHANGE_WORK_PER_ITEM = 400_000;
 
-    private static final long EXCHANGE_WORK_PER_MOVE = 1_500_000;
-    private static final long MAX_EXCHANGE_WORK = 6_000_000_000L;
+    private static final long EXCHANGE_WORK_PER_MOVE = 800_000;
+    static final long MAX_EXCHANGE_WORK = 6_000_000_000L;
 
     private static final double MAX_LIMIT_GAP_SHARE = 0.003;
     private static final long BOX_WORK_PER_ITEM = 200_000;

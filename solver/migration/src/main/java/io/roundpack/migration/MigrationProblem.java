@@ -82,7 +82,11 @@ public final class MigrationProblem implements MigrationPhase {
     @Override
     public Reserve estimateReserve(RoundLimits limits) {
         if (migrationBudget.usesShards()) {
-            return ShardSearch.estimateReserve(migrationInstance.getItemCount(), migrationBudget.isRegion(), limits);
+            return ShardSearch.estimateReserve(
+                    migrationInstance.getItemCount(),
+                    migrationBudget.isRegion(),
+                    MigrationBudget.MAX_EXCHANGE_WORK,
+                    limits);
         }
         if (migrationBudget.hasCosts()) {
             return new Reserve(

@@ -29,8 +29,8 @@ public final class ExchangeAnnealer {
     private static final double FIRST_ORIGIN_BONUS = 0.7;
 
     private static final double ORIGIN_BONUS_SHARE = 0.75;
-    /** From this many items on, the tables miss the cache of the processor, and a step takes twice as long. */
-    private static final int UNCACHED_ITEM_COUNT = 20_000;
+    /** The tables of a larger part miss the cache of the processor, so the time of a step grows with the root of its items. */
+    private static final int CACHED_ITEM_COUNT = 5000;
 
     private static final int STEPS_PER_CHARGE = 64;
     private static final int NO_ITEM = -1;
@@ -104,7 +104,7 @@ public final class ExchangeAnnealer {
 
     private void runSteps(double firstTemperature, WorkBudget budget) {
         budget.chargeFixedWork(placement.takeWork() + table.takeWork());
-        double cacheFactor = 1 + Math.min(1, (double) placement.origins.length / UNCACHED_ITEM_COUNT);
+        double cacheFactor = Math.sqrt(Math.max(1, (double) placement.origins.length / CACHED_ITEM_COUNT));
         double totalWork = (double) budget.getRemaining();
         while (activeHosts.length > 0 && !budget.isExhausted()) {
             double remainingShare = (double) budget.getRemaining() / totalWork;

@@ -62,6 +62,9 @@ public final class ShardSearch {
     private static final int MAX_STALLED_COUNT = 2;
     private static final int MAX_PASS_COUNT = 20;
     private static final int RESERVED_PASS_COUNT = 8;
+    /** The incumbent of a region usually has few moves, and its search for hosts gains from all the time that it gets. */
+    private static final int REGION_ROUND_COUNT = 3;
+
     private static final double MAX_RESERVE_SHARE = 0.4;
 
     private final MigrationInstance migrationInstance;
@@ -139,14 +142,20 @@ public final class ShardSearch {
         return Drafts.completeDraft(migrationInstance, draft);
     }
 
-    public static Refinement.Reserve estimateReserve(int itemCount, boolean isRegion, RoundLimits limits) {
+    /** @param exchangeBudget that of the rounds that follow the only pass of most regions */
+    public static Refinement.Reserve estimateReserve(
+            int itemCount, boolean isRegion, long exchangeBudget, RoundLimits limits) {
         int shardCount = countShards(itemCount, limits.slotCount());
         long budget = WORK_PER_ITEM * itemCount / shardCount;
-        // The incumbent of a region usually has few moves, and its search for hosts gains from all the time that it
-        // gets.
-        return isRegion
-                ? new Refinement.Reserve(RESERVED_PASS_COUNT / 2, budget, shardCount)
-                : new Refinement.Reserve(RESERVED_PASS_COUNT, budget, shardCount, MAX_RESERVE_SHARE);
+        if (!isRegion) {
+            return new Refinement.Reserve(RESERVED_PASS_COUNT, budget, shardCount, MAX_RESERVE_SHARE);
+        }
+        long passBudget =
+                Math.max(exchangeBudget, budget * IntMath.divide(shardCount, limits.slotCount(), RoundingMode.CEILING));
+        return new Refinement.Reserve(
+                REGION_ROUND_COUNT,
+                (passBudget + (REGION_ROUND_COUNT - 1) * exchangeBudget) / REGION_ROUND_COUNT,
+                Math.min(shardCount, limits.slotCount()));
     }
 
     private static int countShards(int itemCount, int slotCount) {
