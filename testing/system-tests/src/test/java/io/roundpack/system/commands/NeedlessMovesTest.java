@@ -8,6 +8,7 @@ import io.roundpack.api.ProgressListener;
 import io.roundpack.api.Run;
 import io.roundpack.api.SolveOptions;
 import io.roundpack.engine.StopReason;
+import io.roundpack.migration.MoveSummary.TradeOff;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.Outcome;
 import io.roundpack.model.input.WorkloadReader;
@@ -65,12 +66,15 @@ class NeedlessMovesTest extends ApiTestBase {
         };
     }
 
-    /** Resumes with the limit that {@code advice} names, and returns that limit. */
-    private int followAdvice(String advice) throws IOException {
+    /** Resumes with the limit that {@code advice} names for {@code results}, and returns that limit. */
+    private int followAdvice(String advice, List<RunResult> results) throws IOException {
         Matcher matcher =
                 Pattern.compile("Resume the run with --max-moves (\\d+)").matcher(advice);
         assertThat(matcher.find()).as(advice).isTrue();
         int maxMoves = Integer.parseInt(matcher.group(1));
+        List<TradeOff> advisedRows =
+                results.stream().map(NeedlessMovesTest::findAdvisedRow).toList();
+        assertThat(advisedRows.stream().mapToInt(TradeOff::moveCount).sum()).isEqualTo(maxMoves);
         JsonNode before = output.readResult();
         Object rounds = hashOutput("rounds\\.jsonl");
 
@@ -78,7 +82,11 @@ class NeedlessMovesTest extends ApiTestBase {
 
         JsonNode after = output.readResult();
         assertThat(after.get("outcome").textValue()).isEqualTo("executable");
-        assertThat(after.get("migrations").intValue()).isEqualTo(maxMoves);
+        // A cluster of a site whose stored plans all exceed its share gets a repair, which may save moves on the same
+        // hosts.
+        assertThat(after.get("migrations").intValue()).isBetween(results.size() > 1 ? 1 : maxMoves, maxMoves);
+        assertThat(after.get("hosts").intValue())
+                .isEqualTo(advisedRows.stream().mapToInt(TradeOff::hostCount).sum());
         assertThat(after.get("max_moves").intValue()).isEqualTo(maxMoves);
         assertThat(after.get("hosts").intValue())
                 .isGreaterThan(before.get("hosts").intValue());
@@ -86,6 +94,11 @@ class NeedlessMovesTest extends ApiTestBase {
         harness.runCommand("verify", output, "--full");
         harness.startStandaloneChecker(output).expectExit(0);
         return maxMoves;
+    }
+
+    /** Returns the second row of {@code result} if it lacks a search for moves, and otherwise the first. */
+    private static TradeOff findAdvisedRow(RunResult result) {
+        return result.moves().orElseThrow().tradeOffs().get(result.moveSearchMissing() ? 1 : 0);
     }
 
     @Test
@@ -105,7 +118,7 @@ class NeedlessMovesTest extends ApiTestBase {
         assertThat(result.getOutcome()).isEqualTo(Outcome.MOVES_NOT_SEARCHED);
         auditDirectory(output.directory());
 
-        int maxMoves = followAdvice(String.join(" ", result.listCaveats()));
+        int maxMoves = followAdvice(String.join(" ", result.listCaveats()), List.of(result));
 
         try (Run run =
                 Run.open(output.directory(), new SolveOptions().setMaxRounds(0).setDeadline(Duration.ofHours(1)))) {
@@ -145,7 +158,7 @@ class NeedlessMovesTest extends ApiTestBase {
         harness.startCommand("resume", output.directory().resolve("clusters/1-large"), "--max-moves=1")
                 .expectExit(2);
 
-        var unused = followAdvice(MoveText.describeSearchedTotal(results).orElseThrow());
+        var unused = followAdvice(MoveText.describeSearchedTotal(results).orElseThrow(), results);
     }
 
     @Test
