@@ -28,6 +28,8 @@ final class RepairTasks implements TaskKind {
 
     /** A pass is overdue at this multiple of its estimated work. */
     private static final double MAX_WORK_RATIO = 8;
+    /** Until then an overdue pass is dropped, since later prices have far smaller trees. Then every pass ends. */
+    private static final int EARLY_PROVER_ROUND_COUNT = 3;
 
     @Override
     public String getName() {
@@ -118,12 +120,12 @@ final class RepairTasks implements TaskKind {
                 .addAllRemainders(remainders.subList(summary.getRepair().getResumedCount(), remainders.size()))
                 .build();
         RepairProgress total = combineProgress(previous, summary.getRepair());
-        BoundCertificate repaired =
-                PriceRepair.finishRepair(conclusion.root, proof.getCertificate(), total.getRepaired());
-        if (isOverdue(proof, total, conclusion)) {
+        if (isOverdue(proof, total) && conclusion.hints.getPricingProver().getRoundCount() < EARLY_PROVER_ROUND_COUNT) {
             conclusion.hints.clearProof();
             return;
         }
+        BoundCertificate repaired =
+                PriceRepair.finishRepair(conclusion.root, proof.getCertificate(), total.getRepaired());
         // A pass that has lost its use stops early. Its patterns are in the root LP, so the next prices are better.
         if ((total.getEndShare() < 1 || total.getRemaindersCount() > 0)
                 && repaired.getBound() > conclusion.state.lowerBound()) {
@@ -136,15 +138,11 @@ final class RepairTasks implements TaskKind {
                 .setRepairCount(proof.getRepairCount() + 1));
     }
 
-    /** Returns whether a weak bound's pass, which was to be one short task, is unfinished. Its rest would take one slot for many rounds. */
-    private static boolean isOverdue(RootProof proof, RepairProgress total, Conclusion conclusion) {
-        double reachableBound = Math.min(
-                conclusion.state.incumbent().objective(),
-                conclusion.hints.getRootLp().getObjective());
+    /** Returns whether a pass that was to be one short task is unfinished. Its rest would take one slot for many rounds. */
+    private static boolean isOverdue(RootProof proof, RepairProgress total) {
         return total.getRemaindersCount() == 1
                 && total.getEndShare() >= 1
                 && proof.getWork() < WorkBudget.UNITS_PER_SECOND
-                && total.getWork() > MAX_WORK_RATIO * proof.getWork()
-                && proof.getCertificate().getBound() < reachableBound;
+                && total.getWork() > MAX_WORK_RATIO * proof.getWork();
     }
 }

@@ -113,6 +113,16 @@ class RootProofHintsTest {
     }
 
     @Test
+    void repairOfEarlyPricesIsDroppedOnceItFarExceedsItsEstimate() throws IOException {
+        RoundConclusion conclusion = concludeRound(
+                "proof {certificate {bound: 200} work: 1e8 repair {}}",
+                "repair {end_share: 1 work: 1e9 remainders {end_share: 1 first_position: 1}}",
+                "");
+
+        assertThat(SearchHints.parseFrom(conclusion.hints()).hasProof()).isFalse();
+    }
+
+    @Test
     void violatedPatternsStayInTheHintsNewestFirst() throws IOException {
         RoundConclusion conclusion = concludeRound(
                 "violated_patterns {sizes: [1, 2] types: [0, 0, 1]}",
