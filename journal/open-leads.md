@@ -26,6 +26,7 @@ Models noted these while they tested or fixed the code. None has a test. "Seen" 
 
 ## Apply and the drivers
 
+- `apply` ignores a move that 0.8.0 has started, once `resume` has marked that plan as `input_outdated`.
 - An unknown disabling stays open for ever, so an operator's later one is taken for its effect.
 - A VM of the plan is deleted, and an operator powers its empty host off: the status is 4 (seen).
 - A plan may return a stopped VM to its own barred host, which `MoveCheck` refuses.
@@ -52,6 +53,8 @@ Models noted these while they tested or fixed the code. None has a test. "Seen" 
 - `ClockFaultTest` has no suspension of two masters of three.
 - A master writes `revocations/` before it checks whose directory it has.
 - With an outdated `--cluster` and an empty master at the former address, a restarting master applies the move and a caught-up one does not.
+- A master with a damaged file `member` takes the addresses of the first peer that answers, which may be a replaced master, and not those of its `--cluster` (seen).
+- An excluded master with another cluster's disk may block the restarts of the others.
 - A client that only the leader refuses waits until its deadline.
 - After a return to 0.7.0, one run of 0.8.0 makes `list` fail for all runs (seen).
 

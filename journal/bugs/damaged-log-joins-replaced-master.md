@@ -4,7 +4,7 @@ Found by a model that tried to break [the rules for replaced masters](../replace
 
 ## How it showed
 
-After a replacement, one bit of a master's log flipped. That master started with its former `--cluster` while the third was paused, elected the replaced master, and confirmed a run that the cluster lacked.
+After a replacement, one bit of a master's log flipped. That master started with its former `--cluster` while the third was paused, elected the replaced master, and confirmed a run that the cluster lacked. With its file `member` damaged too, and after a change of the members, that also happened with the correct `--cluster`.
 
 ## Cause
 

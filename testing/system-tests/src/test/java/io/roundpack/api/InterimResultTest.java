@@ -84,6 +84,9 @@ class InterimResultTest {
                         driver.cancelRun();
                     }
                 });
+        assertThat(hostCounts.get(hostCounts.size() - 1))
+                .as("the input must need a second round for its fewest hosts")
+                .isLessThan(hostCounts.get(1));
     }
 
     private static void auditDirectory(Path directory) throws IOException {
@@ -93,7 +96,7 @@ class InterimResultTest {
 
     /** Round 1 does not find the fewest hosts for it. */
     private static Workload readWorkload(Path parent) throws IOException {
-        Random random = new Random(1);
+        Random random = new Random(2);
         List<String> lines = new ArrayList<>(List.of("name,a,b,c,d,e,current_host"));
         for (int index = 0; index < 300; index++) {
             lines.add("vm%d,%s,esx%d"
