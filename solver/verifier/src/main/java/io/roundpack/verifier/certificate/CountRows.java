@@ -46,14 +46,14 @@ final class CountRows {
         listedRows = branching.getRowsList();
         scaledCapacities = new long[instance.getDimensionCount()];
         scaledDemands = new int[scaledCapacities.length][];
-        for (int index = 0; index < scaledCapacities.length; index++) {
-            int dimension = index;
+        for (int dimension = 0; dimension < scaledCapacities.length; dimension++) {
             long capacity = knapsack.capacities[dimension];
             int shift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(capacity) - CAPACITY_BIT_COUNT);
             scaledCapacities[dimension] = capacity >> shift;
-            scaledDemands[dimension] = Arrays.stream(knapsack.demands)
-                    .mapToInt(demands -> Math.toIntExact(demands[dimension] >> shift))
-                    .toArray();
+            scaledDemands[dimension] = new int[knapsack.demands.length];
+            for (int position = 0; position < knapsack.demands.length; position++) {
+                scaledDemands[dimension][position] = Math.toIntExact(knapsack.demands[position][dimension] >> shift);
+            }
         }
         int[] itemByType = selectItems(typeByItem, nodePath);
         SetMultimap<Integer, Integer> members = HashMultimap.create();

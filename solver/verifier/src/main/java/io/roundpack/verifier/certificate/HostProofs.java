@@ -106,19 +106,37 @@ public final class HostProofs {
 
     /** Returns an immutable copy of the order and the rows of {@code tree}, with {@code dualValues} as the prices. */
     private static PriceArgument checkTree(HostTreeProducer.Tree tree, long[] dualValues, BitSet holdableItems) {
-        PriceArgument argument = PriceArgument.newBuilder()
-                .addAllPrices(Longs.asList(dualValues))
-                .addAllOrder(tree.order())
+        PriceArgument.Builder builder = PriceArgument.newBuilder();
+        for (long dualValue : dualValues) {
+            builder.addPrices(dualValue);
+        }
+        for (int item : tree.order()) {
+            builder.addOrder(item);
+        }
+        PriceArgument argument = builder
                 .setCountBranching(CountBranching.newBuilder().addAllRows(tree.rows()))
                 .build();
-        Set<Integer> order = Set.copyOf(argument.getOrderList());
         checkCondition(
-                order.size() == argument.getOrderCount()
-                        && order.stream().allMatch(item -> item >= 0 && holdableItems.get(item))
-                        && IntStream.range(0, dualValues.length)
-                                .allMatch(item -> dualValues[item] == 0 || order.contains(item)),
+                isValidOrder(argument, dualValues, holdableItems),
                 "order must hold distinct items that the host can hold, among them each with a positive dual value");
         PriceArguments.checkCountBranching(argument);
         return argument;
+    }
+
+    private static boolean isValidOrder(PriceArgument argument, long[] dualValues, BitSet holdableItems) {
+        BitSet orderedItems = new BitSet(dualValues.length);
+        for (int position = 0; position < argument.getOrderCount(); position++) {
+            int item = argument.getOrder(position);
+            if (item < 0 || !holdableItems.get(item) || orderedItems.get(item)) {
+                return false;
+            }
+            orderedItems.set(item);
+        }
+        for (int item = 0; item < dualValues.length; item++) {
+            if (dualValues[item] != 0 && !orderedItems.get(item)) {
+                return false;
+            }
+        }
+        return true;
     }
 }

@@ -17,6 +17,9 @@ import java.util.List;
  * position in the certificate's order, and are never modified.
  */
 public final class Knapsack implements Claim {
+    private static final int[] NO_CUTS = {};
+    private static final long[] NO_CONFLICTS = {};
+
     final long threshold;
     final long[] capacities;
     final int[] types;
@@ -37,15 +40,21 @@ public final class Knapsack implements Claim {
     /** Requires a validated {@code argument} whose types fit {@code table}, and a {@code threshold} in [0, 2^63 - 2]. */
     Knapsack(TypeTable table, PriceArgument argument, long threshold) {
         this.threshold = threshold;
-        types = Ints.toArray(argument.getOrderList());
+        types = new int[argument.getOrderCount()];
         capacities = argument.getUsableCapacitiesCount() == 0
                 ? table.getCapacities()
                 : Longs.toArray(argument.getUsableCapacitiesList());
         multipliers = argument.getMultipliersList();
-        prices = Arrays.stream(types).mapToLong(argument::getPrices).toArray();
-        demands = Arrays.stream(types).mapToObj(table::getDemands).toArray(long[][]::new);
-        copyLimits =
-                Arrays.stream(types).map(type -> computeCopyLimit(table, type)).toArray();
+        prices = new long[types.length];
+        demands = new long[types.length][];
+        copyLimits = new int[types.length];
+        for (int position = 0; position < types.length; position++) {
+            int type = argument.getOrder(position);
+            types[position] = type;
+            prices[position] = argument.getPrices(type);
+            demands[position] = table.getDemands(type);
+            copyLimits[position] = computeCopyLimit(table, type);
+        }
         conflicts = computeConflicts(table, types);
         penalties = argument.getCutsList().stream()
                 .mapToLong(SubsetRowCut::getPenalty)
@@ -56,9 +65,10 @@ public final class Knapsack implements Claim {
                 cutsByType.put(type, cut);
             }
         }
-        cutIndexes = Arrays.stream(types)
-                .mapToObj(type -> Ints.toArray(cutsByType.get(type)))
-                .toArray(int[][]::new);
+        cutIndexes = new int[types.length][];
+        for (int position = 0; position < types.length; position++) {
+            cutIndexes[position] = penalties.length == 0 ? NO_CUTS : Ints.toArray(cutsByType.get(types[position]));
+        }
     }
 
     private static int computeCopyLimit(TypeTable table, int type) {
@@ -80,8 +90,12 @@ public final class Knapsack implements Claim {
         }
         long[][] conflicts = new long[types.length][];
         for (int position = 0; position < types.length; position++) {
-            BitSet positions = new BitSet();
             BitSet row = table.getConflicts(types[position]);
+            if (row.isEmpty()) {
+                conflicts[position] = NO_CONFLICTS;
+                continue;
+            }
+            BitSet positions = new BitSet();
             for (int type = row.nextSetBit(0); type >= 0; type = row.nextSetBit(type + 1)) {
                 if (positionByType[type] >= 0) {
                     positions.set(positionByType[type]);

@@ -107,11 +107,21 @@ final class PriceArguments {
                     argument.getOrderCount());
             checkCondition(
                     (row.getWeightsCount() == 0 || row.getWeightsCount() == row.getEnd() - row.getStart())
-                            && row.getWeightsList().stream().allMatch(weight -> weight >= 0),
+                            && !hasNegativeWeight(row),
                     "the weights of the count row [%d, %d) must be empty or one non-negative value for each position",
                     row.getStart(),
                     row.getEnd());
         }
+    }
+
+    /** A loop, since every host's tree of a bound on moves repeats it in cold code. See journal/client-path.md. */
+    private static boolean hasNegativeWeight(CountRow row) {
+        for (int index = 0; index < row.getWeightsCount(); index++) {
+            if (row.getWeights(index) < 0) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static void checkUsableCapacities(TypeTable table, PriceArgument argument) {
