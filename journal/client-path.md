@@ -79,3 +79,15 @@ The fault check found results of 3 s deadlines up to 1.9 s late. A new JVM that 
 
 We had taken the delay for the cost of cold code alone. A wall-clock profile showed the run's own thread blocked for 1.2 s in `isConnecting`, which "makes no call": the monitor held its lock while it loaded the TLS library.
 The cold path still needs about 1.2 s of one core, so a 3 s deadline can be missed where a thread gets less than half of one.
+
+## A client with too few cores
+
+Once [the leader kept up](leader-burst.md#permits-for-the-steps), the clients that lost cores to the hypervisor decided the median, and their nights waited for permits. Of a client's CPU time at full size, the compiler has 33%,
+the proof checks 21% and the run's own threads 27%.
+
+| Change | Measurement | Kept |
+|---|---|---|
+| The verifier sets up each host's tree with loops instead of streams. That had been half of a replay | 2.4, 2.1 and 3.1 s for 190 stored nights in a new JVM, against 3.4, 4.2 and 4.2 s. The p50 of a burst on clients of 5 cores does not show it: 5.6 and 3.6 s against 3.9 and 5.3 s, with up to half of the leader's time withheld | Yes |
+| Eight directories may be created for the permit of one step, since that is mostly nine fsyncs in a row | The p50 was 7.1 and 7.7 s against 5.6 and 3.6 s on 5 cores, and 4.4 and 4.0 s against 2.7 and 2.5 s with a disk of 4,000 operations per second | No |
+
+The second was a wrong guess from the few runnable holders of permits. It only started more runs at once, and each of them ended later.

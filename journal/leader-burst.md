@@ -46,7 +46,7 @@ Except in the first row, the clients skipped the proofs of the bounds on moves, 
   a core, so the leader started fewer runs while a quarter of its cores were idle.
 - **The warm-up** saves a quarter of the drivers' time, which is 5% of the machine, for 20 s of a core and the compiler on every master. That is the result of [the first attempt](time-breakdown.md#the-leader-in-the-first-20-s) again.
 
-## What stands in the way
+## What stood in the way
 
 In the best trial, a night that was submitted in the first 3 s took 3 s, and one in the last 3 s took 1.0 to 1.3 s. So the leader kept up with this load, and the median was the backlog from the cold start of both sides.
 The remaining profile is flat. Of the leader's samples, the compiler has 26%, decoding the problem 13%, the collector and first touches of pages 24%, and round 0 only 4%. So round 0 on the client would gain little, and was not built.
@@ -54,3 +54,55 @@ Drivers on the followers would divide the 29% of the drivers by three, but add a
 
 The trials overstated the gain. They lacked the heaviest nights and the recorded proofs, and the [third measurement](time-breakdown.md#third-measurement-at-35306f1d) had a p50 of 7.0 s. There the doubled threads let every run start at once,
 so the backlog formed in the uploads, before the order by size. Keeping 128 threads may have been better, and was not tried on that cluster.
+
+## Permits for the steps
+
+The questions for the same 80 cores: is the leader's cost for a run cold code or contention, and does a limit on the steps work if no permit is held during a wait?
+
+Six worker processes replayed 98 nights of seed 8511 (72 of 200 VMs, 24 of 1,000 and 2 of 3,000), and each of five clients submitted them four times within 10 s. That is milder than midnight, and its small nights have
+only 0.2 s of tasks. CPU times are the leader's in 12 s, of 96. The core-seconds that the hypervisor withheld from it are in parentheses.
+
+| Leader, one trial each unless listed | p50 | Drivers | Optimizing compiler | Kept |
+|---|---|---|---|---|
+| Before | 2.7 s (1), 3.2 s (3), 5.3 s (12, under a wall-clock profiler) | 19 to 26 | 12 to 15 | |
+| After an earlier burst, with warm clients too | 0.6 s (3) | 13 | 15 | The limit of any warm-up |
+| Only the baseline compiler | 1.6 s (8) | 22 | 0 | No: a large run's driver needs the other |
+| Lower priorities for the drivers' threads | 3.5 s (11) | 22 | 11 | No |
+| 6 GiB of huge pages, touched in advance | 2.4 s (4) | 15 | 14 | No: the collector took 9 s instead of 4 |
+| Four permits as in be4f0a72, ordered by size | 2.9 s (3) | 7 | 22 | |
+| That, but released before a run is closed | 1.4 s (1), 1.6 s (1) | 12 | 20 | With six: four raised the p90 from 7 s to 11 and 13 |
+| Two permits; eight | 9.6 s (40); 2.2 s (6) | 3; 14 | 15; 17 | No |
+| Six, and one thread of the optimizing compiler | 1.7 s (3), 5.2 s (35) | 16; 8 | 8; 6 | Yes |
+
+**The earlier limit had a defect, and we had drawn the wrong conclusion from it.** A step took its permit again after its last read, and held it while the log stored the end of the run. At 200 runs per second, those waits alone
+occupied four permits. Without that, the stages of the store take 0.1 s instead of 0.3 to 0.9, and the queue forms at the permits, where small runs go first. So the uploads needed no order of their own.
+
+`StepPermits` differs from that attempt in three more ways. A waiting step holds no thread. A permit expires after 0.25 s, so four steps of a region cannot block all others. And only a load is due later by its size, for at most 5 s:
+with one due time for all steps of a run, busy old runs would have starved a new one.
+
+Two changes came with it, and were not measured apart. A driver counted its commits three times with a round trip each, although it acts only through the log, which fences a replaced leader. And a quarter of the waiting threads
+stood at the pool's lock, which was held for only a seventh of the time, so its frequent queries no longer take it.
+
+Three alternating trials on other machines, of which the hypervisor withheld almost nothing:
+
+| Leader | p50 | p90 | Busy core-seconds |
+|---|---|---|---|
+| Before | 2.04, 1.66, 1.79 s | 6.8, 6.0, 7.0 s | 77, 79, 80 |
+| The permits and those two changes | 1.78, 1.33, 1.23 s | 9.7, 7.1, 6.2 s | 78, 76, 73 |
+| And one thread of the optimizing compiler (kept) | 1.59, 1.19, 1.13 s | 8.9, 6.3, 5.7 s | 74, 68, 65 |
+| And 1,200 replayed sample nights at the start, in 7 to 11 s | 1.41, 1.30, 1.15 s | 6.7, 6.7, 5.7 s | 71, 72, 61 |
+
+The warm-up gained too little for the third time, and was not committed. **The cost:** a large night waits up to 5 s for its load while the leader is behind, and a master compiles a large run's hot code on one thread.
+
+Afterwards, a load decoded its problem once for both phases, and a round of two tasks no longer switched threads to plan and merge. One thread that loads 400 nights of midnight then allocated 2.5 MB for each instead of 3.1,
+and took 8.1, 8.2 and 10.0 ms in cold code instead of 11.4, 10.5 and 10.1.
+
+## What stands in the way
+
+On 492 real workers, the leader then kept up with 1.3 idle cores, and upload and admission took 0.7 s for the faster half instead of 2.8 to 5.9 ([time-breakdown.md](time-breakdown.md)). The three clients that kept their cores had a p50 of
+2.2 to 2.4 s, of which 1.2 s were the rounds on busy, cold workers. Two clients lost 1.5 and 4.1 cores to the hypervisor, and made the p50 of all 6.0 s. A client needs 6.6 of its 8 cores for 40 nights per second, a third of that for
+the compiler, whose options a library cannot choose ([client-path.md](client-path.md#a-client-with-too-few-cores)).
+
+The bytes are not the limit: the leader's network threads take under one core, and its disk a quarter of one. So the recorded proofs stay in the rounds' state, and round 0 stays on the leader, where it takes about 1.5 ms.
+
+`list` of 16,000 runs with one round each took 4 to 5 s on four busy cores, in which the leader computed for 0.9 s and the cold command for 6 s. The leader opens every pack of a run to find its last manifest, so long runs cost more. That was not changed.

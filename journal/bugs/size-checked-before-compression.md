@@ -6,4 +6,4 @@
 - **Fix.** The client measures what it sends. 250,000 VMs with five resources, and 68,000 with 49, were solved, fetched and verified on a master and a worker of 3 GiB each. A master of 680 MiB accepted both and committed their round 0.
 - **Test.** `SubmissionSizeTest`.
 - **Cost.** A definition above half of the limit is compressed twice.
-- **Still open.** 250,000 VMs with 16 resources and UUIDs as names take 71 MiB, and are refused. Omitting the derived demands would change the bytes that results identify by their hash, and a definition in several messages needs a new protocol.
+- **Later.** Inputs above 56 MiB were [still refused](definition-exceeds-one-message.md).

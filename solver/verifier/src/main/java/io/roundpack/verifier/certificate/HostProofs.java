@@ -16,7 +16,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -113,8 +112,8 @@ public final class HostProofs {
         for (int item : tree.order()) {
             builder.addOrder(item);
         }
-        PriceArgument argument = builder
-                .setCountBranching(CountBranching.newBuilder().addAllRows(tree.rows()))
+        PriceArgument argument = builder.setCountBranching(
+                        CountBranching.newBuilder().addAllRows(tree.rows()))
                 .build();
         checkCondition(
                 isValidOrder(argument, dualValues, holdableItems),
