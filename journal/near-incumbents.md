@@ -48,7 +48,16 @@ The LP has the fewest moves at 16 to 22 VMs on a host, but did not converge in s
 The overload search spreads the free capacity over all hosts, and the fill that collected it moves every VM. `NearSearch.drainHost` collects it by inserting the VMs of the emptiest host one at a time.
 
 **The wrong guess** was that the overload search finds the hosts of a fill on every dense pool. It did on the four that we tuned on. A fifth, `vps-resident` with 50,000 VMs on two types, ended at 1,772 hosts instead of 1,753. Its CPU demands are probably
-noisy multiples of one unit, so that a host gains a unit only if nearly all its VMs are small ones. A shard now tries the fill too, and takes it for two hosts, or later for one. That pool has 1,755 hosts after two rounds, and a distant incumbent.
+noisy multiples of one unit, so that a host gains a unit only if nearly all its VMs are small ones.
+
+| After the search with a cost for moves | That pool | Another `vps-resident`, round 2 | `dedicated-overhead`, 100,000, round 3 |
+|---|---|---|---|
+| Release 0.8.0, which has only the old search | 1,753 | 2,763 | 6,912 |
+| A fill, taken for two hosts, or later for one ("Select and size the shards of a region by their moves") | 1,755 | 2,784 | 6,926 |
+| The old search, taken for one host | | 2,775 | 6,922 |
+| The same, and a shard counts as dense by its volume bound, so that round 1 has no LP (chosen) | 1,755 | 2,765 | 6,922 |
+
+The first two rows of the last two columns are from the command. The ten hosts that `dedicated-overhead` still lacks are not explained: its shards keep their near placements, with 41,400 moves against over 90,000. The start from first fit is the likely difference.
 
 ## What limits many workers
 
@@ -67,4 +76,38 @@ The inputs could be written in parallel, but the module has no pool of threads. 
 
 ## Through the command
 
-The question for many machines: how much sooner do 200 workers reach the result of 8, and with how many moves?
+The questions for many machines: how much sooner do 200 workers reach the result of 8, with how many moves, and does staying near cost hosts? These are single runs with a deadline of 300 s, on seeds 9201 and 9202, which were not used for tuning.
+"After" is 16290703, which also has the exchanges of the migration phase and a faster dive, but still the second row of the table above. All its plans passed `check_run.py`. It ran first on each node.
+
+| 8 workers | 0.8.0: hosts, moves | After | On more hosts |
+|---|---|---|---|
+| `analytics`, 10,000 | 2,011; 5,068 | 2,011; 5,195 | 4,448 on two more |
+| On four types | 1,712; 2,585 | 1,712; 2,879 | 2,298 on one more |
+| `analytics`, 18,000 | 3,797; 15,742 | 3,796; 11,067 | 8,746 on ten more |
+| `cloud-noise`, 10,000 | 1,492; 8,689 | 1,492; 5,260 | 5,133 on one more |
+| On four types | 1,323; 7,872 | 1,323; 4,544 | 3,995 on two more |
+| `series-noise`, 10,000, three types | 833; 1,904 | 833; 1,814 | 1,727 on two more |
+| `vps-shared`, 100,000, three types | 2,035; 38,018 | 2,035; 22,103 | 21,138 on one more |
+| `vps-resident`, 100,000 | 6,244; 17,384 | 6,229; 19,405 | 19,165 on one more |
+| `vps-resident`, 50,000, two types | 2,759; 16,616 | **2,763**; 15,801 | |
+| `enterprise-rules`, 50,000 | 2,241; 11,115 | **2,242**; 10,900 | 10,352 on one more |
+| `dedicated-overhead`, 100,000, four types | 6,909; 95,904 | **6,922**; 29,827 | |
+| `analytics`, 100,000 | 21,027; 49,287 | **21,030**; 47,555 | |
+| `cloud-noise`, 100,000, four types | 12,407; 37,502 | **12,410**; 32,678 | 32,188 on 22 more |
+
+In the last two, the rounds took 1.3 and 1.6 times as long as those of 0.8.0, and each round ended on about as few hosts or fewer. On one machine the two builds needed 33 and 31 CPU-seconds for such a round, so the cause is probably the nodes' load. The second ended before its
+class bound was proven. One night of the tuning seed keeps its cliff: `analytics` with 10,000 VMs on four types found its last host only after the distant dives had started, and has 8,564 moves and status 5, against 6,119 on one more host.
+A slower price below a region, from 700 to 4,000, had 4% fewer moves on one of six nights, and lost the last host on another.
+
+| 200 workers, 100,000 VMs | Build | Hosts of 8 workers after | Those needed | At the end: hosts, moves | Worker-seconds |
+|---|---|---|---|---|---|
+| `analytics` | 0.8.0 | 80 s | About 175 s | 21,009; 66,360 | 8,300 |
+| | After | 65 s | About 155 s | 21,011; 61,823, with status 5 | 14,400 |
+| `cloud-noise`, four types | 0.8.0 | 59 s | About 185 s | 12,386; 46,225 | 8,300 |
+| | After | 73 s | About 175 s | 12,386; 44,103 | 17,500 |
+
+So 200 workers are 2.4 times sooner than 8, as they were 2.2 and 3.1 times before, and **the further seeds buy 5% to 7% of the moves for twice the work**. The first 12 s are the submission and round 0, and round 1 takes 12 s on cold workers. On `cloud-noise`, one round of
+the class bound then took 33 s. The status 5 came from a migration phase that had only 19 s.
+
+Stopped at the 21,030 hosts for which 8 workers need 47,555 moves, 200 had 59,181 on 21,029 hosts, 54 s after round 0. Without the faster price they had 56,283 on 21,026 hosts, after 80 s. **So many workers still move a fifth more at equal hosts.** Small shards pay
+for hosts with moves that large ones do not need, and no later round takes those back. Shards that grow with the price would end that, but they are the rounds of 8 workers, and would probably give up the 20 hosts that 200 workers gain. That was not measured.

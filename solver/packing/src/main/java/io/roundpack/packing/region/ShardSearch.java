@@ -39,12 +39,8 @@ final class ShardSearch {
     /** A shard that moves more of its items has been filled, and has nothing to lose by another fill. */
     private static final double MAX_NEAR_MOVE_SHARE = 0.8;
 
-    private static final double NEAR_REMOVAL_BUDGET_SHARE = 0.4;
-    private static final double FILL_BUDGET_SHARE = 0.75;
-
-    /** In moves. It is far below what a fill moves, so that the first rounds accept one for two hosts, and later ones for one. */
-    private static final double FILL_COST = 450;
-
+    private static final double NEAR_REMOVAL_BUDGET_SHARE = 0.8;
+    private static final double DENSE_REMOVAL_BUDGET_SHARE = 0.2;
     private static final double LP_BUDGET_SHARE = 0.35;
     private static final double COLD_STEP_SIZE = 0.5;
     private static final double WARM_STEP_SIZE = 0.05;
@@ -85,7 +81,7 @@ final class ShardSearch {
 
     /** @param startPrices by type, or empty */
     void searchPlacement(double[] startPrices, WorkBudget budget) {
-        if (node.countItems() >= MIN_LOCAL_SEARCH_PATTERN_SIZE * hosts.size()
+        if (isDense()
                 || node.getDimensionCount() >= MIN_LOCAL_SEARCH_DIMENSION_COUNT
                 || budget.getRemaining() < MIN_LP_WORK_PER_TYPE * node.getTypeCount()) {
             runLocalSearch(budget);
@@ -144,8 +140,7 @@ final class ShardSearch {
     /** The overload search spreads the free room over all hosts. Once no host can be saved, a fill collects it in a few. */
     private void runLocalSearch(WorkBudget budget) {
         int lowerBound = computeVolumeBound();
-        if (stays != null && stays.countMoves(hosts) <= MAX_NEAR_MOVE_SHARE * node.countItems()) {
-            runNearSearch(Math.max(1, lowerBound), stays, budget);
+        if (stays != null && runNearSearch(Math.max(1, lowerBound), stays, budget)) {
             return;
         }
         LocalSearch.reduceHosts(node, hosts, lowerBound, random.nextLong(), budget)
@@ -156,25 +151,34 @@ final class ShardSearch {
         }
     }
 
-    /** A fill moves every item, but reaches far fewer hosts where a host must hold only the smallest items of each size. */
-    private void runNearSearch(int lowerBound, StayRows rows, WorkBudget budget) {
+    /**
+     * Returns whether a search with a cost for moves has settled the shard. A dense one must reach {@code lowerBound}, since a fill,
+     * which moves every item, may otherwise need fewer hosts. See journal/near-incumbents.md.
+     */
+    private boolean runNearSearch(int lowerBound, StayRows rows, WorkBudget budget) {
+        if (rows.countMoves(hosts) > MAX_NEAR_MOVE_SHARE * node.countItems()) {
+            return false;
+        }
+        boolean isDense = isDense();
         NearSearch search = new NearSearch(node, rows.getOrigins(), random);
-        offerPlacement(search.removeHosts(
-                hosts, lowerBound, budget.createSlice((long) (NEAR_REMOVAL_BUDGET_SHARE * budget.getRemaining()))));
-        double maxFillObjective = computeObjective(hosts)
-                - Math.max(
-                        1,
-                        FILL_COST
-                                * rows.getMoveCost()
-                                * node.getHosts().getSupply().getMeanCost());
-        if (lowerBound <= maxFillObjective) {
-            List<Pattern> filled = LocalSearch.fillHosts(
-                    node, lowerBound, random, budget.createSlice((long) (FILL_BUDGET_SHARE * budget.getRemaining())));
-            if (computeObjective(filled) <= maxFillObjective) {
-                hosts = filled;
-            }
+        double share = isDense ? DENSE_REMOVAL_BUDGET_SHARE : NEAR_REMOVAL_BUDGET_SHARE;
+        offerPlacement(
+                search.removeHosts(hosts, lowerBound, budget.createSlice((long) (share * budget.getRemaining()))));
+        if (isDense && computeObjective(hosts) > lowerBound) {
+            return false;
         }
         offerPlacement(search.drainHost(hosts, budget));
+        return true;
+    }
+
+    /** The current hosts may be half empty, so a search from them counts the hosts that the items need. */
+    private boolean isDense() {
+        double maxHostCount = node.countItems() / MIN_LOCAL_SEARCH_PATTERN_SIZE;
+        return hosts.size() <= maxHostCount
+                || (stays != null
+                        && hosts.size() <= 2 * maxHostCount
+                        && computeVolumeBound()
+                                <= maxHostCount * node.getHosts().getSupply().getMeanCost());
     }
 
     private int computeVolumeBound() {
