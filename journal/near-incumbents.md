@@ -77,7 +77,7 @@ The inputs could be written in parallel, but the module has no pool of threads. 
 ## Through the command
 
 The questions for many machines: how much sooner do 200 workers reach the result of 8, with how many moves, and does staying near cost hosts? These are single runs with a deadline of 300 s, on seeds 9201 and 9202, which were not used for tuning.
-"After" is 16290703, which also has the exchanges of the migration phase and a faster dive, but still the second row of the table above. All its plans passed `check_run.py`. It ran first on each node.
+"After" is 16290703, which also has the exchanges of the migration phase and a faster dive, but still the second row of the table above. Its plans passed `check_run.py`, except that the two runs with a host limit were not checked. It ran first on each node.
 
 | 8 workers | 0.8.0: hosts, moves | After | On more hosts |
 |---|---|---|---|
