@@ -94,13 +94,16 @@ class InterimResultTest {
         var unused = ResultAudit.auditResult(directory, ledger.store(), ledger.run(), ledger.auditFiles());
     }
 
-    /** Round 1 does not find the fewest hosts for it. */
+    /** Round 1 does not find the fewest hosts for it. Most idle VMs stay, so the first plan moves less than half of the VMs. */
     private static Workload readWorkload(Path parent) throws IOException {
-        Random random = new Random(2);
+        Random random = new Random(4);
         List<String> lines = new ArrayList<>(List.of("name,a,b,c,d,e,current_host"));
         for (int index = 0; index < 300; index++) {
             lines.add("vm%d,%s,esx%d"
                     .formatted(index, Ints.join(",", random.ints(5, 50, 333).toArray()), index / 3));
+        }
+        for (int index = 0; index < 200; index++) {
+            lines.add("idle%d,1,0,0,0,0,esx%d".formatted(index, index / 2));
         }
         return WorkloadReader.readWorkload(
                 Files.write(parent.resolve("vms.csv"), lines),
