@@ -95,6 +95,7 @@ After Ctrl-C or an early `fetch`, the command annealed the current placement, an
 | The last, median | 8,929 | 4,101 |
 
 The repair was better only on three incumbents of round 0, by 1 to 44 moves. Large inputs now get the exchanges, unless a limit or a price needs further rows.
+That does not always suffice for exit status 0. Of three fresh pools of 10,000 VMs that were stopped after round 2, `series-noise-t3` got it. `cloud-noise-t4` and `analytics-t1` were still a quarter of their VMs above the counting bound.
 
 ## Small nights keep their search
 
@@ -133,3 +134,54 @@ The run delivered 944 hosts instead of 729. Below a region, such a plan of the e
 
 **What it costs.** A plan of the exchanges ends the passes earlier, and a later pass would sometimes have been up to 10% better. Where exchanges gain nothing, they add one task to the first pass and at most one round of 6 s of work.
 Below 7,500 moves that round is shorter in proportion, and a plan within 200 moves of its bound has none.
+
+## At full size
+
+The question for a cluster was whether the targets hold on 32 and 200 workers, which one machine cannot run. These are the 12 shapes with 100,000 VMs of the fresh seed 9177 and a deadline of 300 s, with one master and 32 one-core workers each.
+Both versions ran at the same time, once, on machines whose speeds differ. The new one is d898c2ae, which also has the changes to the search for hosts. Every run had exit status 0, and its plan passed `check_run.py`.
+
+| Pool | 0.8.0: hosts, moves | New | Its next row | Seconds for the moves: 0.8.0, new |
+|---|---|---|---|---|
+| `dedicated-catalog-t1` | 11,985; 65,053 | 11,985; 19,958 | 19,114 on 6 more | 233, 38 |
+| `dedicated-catalog-t2` | 8,242; 22,352 | 8,242; 22,348 | None | 20, 20 |
+| `series-noise-t1` | 9,682; 35,870 | **9,683**; 33,599 | 29,629 on 7 more | 15, 45 |
+| `series-noise-t3` | 8,990; 33,284 | 8,990; 29,743 | 24,007 on 11 more | 19, 38 |
+| `cloud-noise-t1` | 14,940; 43,281 | 14,935; 44,348 | 38,751 on 20 more | 13, 62 |
+| `cloud-noise-t4` | 12,729; 49,088 | 12,726; 44,111 | 37,703 on 24 more | 18, 65 |
+| `in-memory-t1` | 31,788; 20,005 | 31,788; 20,016 | None | 11, 15 |
+| `in-memory-t2` | 20,651; 25,729 | 20,651; 25,636 | 25,366 on 7 more | 15, 38 |
+| `database-replicas-t1` | 23,602; 36,530 | 23,601; 35,734 | None | 17, 18 |
+| `database-replicas-t3` | 20,951; 29,921 | 20,951; 29,583 | None | 13, 30 |
+| `analytics-t1` | 21,012; 70,463 | **21,014**; 65,967 | 63,940 on 331 more | 17, 20 |
+| `analytics-t4` | 18,131; 35,418 | 18,131; 34,900 | 33,770 on 9 more | 16, 16 |
+
+The catalogue on identical hosts is the case that had been reported. Its result now comes after 61 s instead of 262.
+
+| Pool | 8 workers: hosts, moves | 200 workers | Seconds of search for the hosts of 8 workers, with 8 and 200 |
+|---|---|---|---|
+| `cloud-noise-t4` | 12,742; 37,525 | 12,724; 46,314 | 168, 74 |
+| `analytics-t1` | 21,040; 52,149 | 21,013; 68,740 | 171, 70 |
+
+The last of these four runs had exit status 0, but its check had not ended when the machines were returned.
+
+| Target | Result |
+|---|---|
+| Status 0 with at most 1.5 times the moves of the next row, on 11 of 12 shapes | **Met** on all 12, with at most 1.24 times; 0.8.0 missed only the first. No run has a row on exactly one more host, so this compares with one on 6 to 331 more, and four have none with fewer moves |
+| On no more hosts than 0.8.0, on 11 of 12 | **Missed:** 10 of 12. Two pools have one and two hosts more, and three have one to five fewer. The search for hosts had 11 and 15 s less on those two, since the moves now reserve more |
+| On 200 workers never more moves than on 8 at equal hosts | **Not shown.** No pair ended on equal hosts. Each further host cost about 500 to 600 moves |
+| 200 workers three times sooner at the result of 8 | **Missed:** 2.3 and 2.4 times for the hosts alone. The moves come only after the search for hosts, so all four results took 237 to 262 s |
+
+Pools of 10,000 and 30,000 VMs ran only with 8 workers, in the runs above. All 12 of 30,000 met the first two targets, and 11 of those of 10,000.
+
+### What stands in the way
+
+| Share of the time of the rounds for moves | Tasks, on average | Waiting for the last task | Driver | Slots in use |
+|---|---|---|---|---|
+| 0.8.0, 32 workers | 48% | 29% | 24% | 40% |
+| New, 32 workers | 47% | 24% | 28% | 47% |
+| New, 200 workers | 28% | 20% | 51% | 13% |
+
+- **The driver orders each round's plan on one thread.** That takes 4 to 5 s for 45,000 moves, and 8 s for the 68,000 of `analytics`. Half of a profile was the balancing of the free capacity. A task of the next round could do both, at the price of a plan that is one round old.
+- **More than 53 slots have nothing to do** at 100,000 VMs, since smaller parts lose what they gain. Further work lowers the moves only with its logarithm.
+- **Three pools were still gaining at their deadline,** about 1% a round. Their runs ended after 261 s, so the reserve for the output took nearly 40 s.
+- **`analytics` moves two thirds of its VMs,** against a bound of a sixth. Neither the auctions nor the exchanges change that, and only the price of a host in the search for hosts decides it.
