@@ -15,7 +15,7 @@ Only the last was built. The others were rejected by reasoning.
 | A pool with fixed slices of time | A hard cluster would stop early, although the easy ones need almost none of their slices |
 | **A pool, the smallest first, and a search yields only when the queue needs the time** | |
 
-A batch is 128 clusters, and each batch is due an equal share of the search time. A search yields when it has had its share, and the queued batches need the rest for theirs.
+A batch is 128 clusters, and each batch is due an equal share of the search time. A search yields when it has [a plan](bugs/first-batch-yields-without-a-plan.md) and has had its share, and the queued batches need the rest for theirs.
 The large clusters come last and get what the small ones leave. Up to 128 clusters, nothing changes. 600 clusters now have a result under a limit of 1,000 threads, after 23 s on two busy cores.
 
 ## A wrong guess

@@ -25,9 +25,11 @@ import io.roundpack.model.ObjectiveUnit;
 import io.roundpack.model.Workload;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.RoundLog;
+import io.roundpack.output.RunOutcomes;
 import io.roundpack.output.RunResult;
 import io.roundpack.output.Stop;
 import io.roundpack.output.proto.RunFile;
+import io.roundpack.planning.MigrationPhase;
 import io.roundpack.result.DeliveredResult;
 import io.roundpack.result.Delivery;
 import io.roundpack.result.Finisher;
@@ -45,6 +47,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.Future;
@@ -70,6 +73,7 @@ public final class Run implements Closeable {
     private static final long LISTENER_TIMEOUT_SECONDS = 5;
     private static final long LATE_LISTENER_TIMEOUT_SECONDS = 1;
     private static final long LISTENER_POLL_MILLIS = 100;
+    private static final long PLAN_POLL_MILLIS = 250;
 
     private final RunSetup setup;
     private final OutputDirectory directory;
@@ -83,6 +87,8 @@ public final class Run implements Closeable {
     private @Nullable ListenerQueue listenerQueue;
     private Deadline listenerDeadline;
     private UnaryOperator<Deadline> cutoffLimit = UnaryOperator.identity();
+    /** Whether tasks have searched for hosts, and for the moves of the last round's incumbent. */
+    private volatile boolean hasSearchedPlan;
 
     Run(RunSetup setup) {
         this.setup = setup;
@@ -180,9 +186,16 @@ public final class Run implements Closeable {
         launcher.shareWorkers(workers);
     }
 
-    /** Makes {@link #produceResult} abandon its search at the time that {@code limit} returns for its cutoff. */
+    /** Makes {@link #produceResult} abandon its search at the time that {@code limit} returns for its cutoff, once it has a searched plan. */
     void limitCutoff(UnaryOperator<Deadline> limit) {
         cutoffLimit = limit;
+    }
+
+    private Deadline applyCutoffLimit(Deadline cutoff) {
+        Deadline limited = cutoffLimit.apply(cutoff);
+        return limited.isExpired() && !hasSearchedPlan
+                ? cutoff.minimum(Deadline.after(PLAN_POLL_MILLIS, TimeUnit.MILLISECONDS))
+                : limited;
     }
 
     boolean isStopRequested() {
@@ -329,7 +342,7 @@ public final class Run implements Closeable {
             listenerDeadline = ClusterExecution.selectCutoff(setup.selectExecutionMode(), deadlines);
             Supplier<Deadline> cutoff = deadlines.result().isExpired()
                     ? () -> listenerDeadline
-                    : () -> cutoffLimit.apply(finisher.getDeadlines().cutoff());
+                    : () -> applyCutoffLimit(finisher.getDeadlines().cutoff());
             Stop stop = monitor.runExecution(execution, cutoff, deadlines.outputTime(), hasRound, () -> {
                 reportRounds(queue, finisher);
                 producer.prepareResult();
@@ -395,6 +408,10 @@ public final class Run implements Closeable {
                 CommittedPlan.findPlan(directory, setup.workload(), round).ifPresent(queue::onPlanCommitted);
             }
             finisher.recordRounds();
+            List<RoundReport> rounds = log.getReports();
+            hasSearchedPlan = !RunOutcomes.isSearchMissing(rounds)
+                    && (!setup.workload().hasCurrentHosts()
+                            || MigrationPhase.fromRounds(rounds) != MigrationPhase.NOT_RUN);
             if (log.getRejection().isPresent()) {
                 // Only this copy may be at fault, so a cluster's run continues for its other clients.
                 detach();
