@@ -18,6 +18,7 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [Searching under spread groups and restarts](rule-search.md)
 - [Time series](time-series.md)
 - [Stopped VMs are items](stopped-vms.md)
+- [A list of allowed hosts for each VM](host-lists.md)
 
 ## Moves
 
@@ -43,6 +44,7 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [What a planner decides: prices, sites and host failures](planner-decisions.md)
 - [Moves on hosts of several types](moves-on-host-types.md)
 - [When a plan with many moves is executable](needless-moves.md)
+- [The moves of large pools: exchanges that stay feasible](move-exchanges.md)
 
 ## Finding placements
 
@@ -50,6 +52,7 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [Rounding the LP, with its prices as a resource](lp-rounding.md)
 - [Letting the placement search accumulate](accumulating-search.md)
 - [The last host](last-host.md)
+- [Incumbents near the current placement, and what 200 workers add](near-incumbents.md)
 
 ## Bounds on hosts
 
@@ -84,6 +87,7 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [Which kinds of task and which solvers earn their lines](solver-portfolio.md)
 - [The start of a hard night](hard-night-start.md)
 - [Slots follow measured use](measured-use.md)
+- [The slowest nights of a midnight](slowest-nights.md)
 
 ## Verification
 
@@ -114,6 +118,7 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [The fixed cost of a round](round-overhead.md)
 - [Resuming a run of another build](stored-runs.md)
 - [A staged result instead of a trusted estimate](staged-result.md)
+- [The floor of the deadline](deadline-floor.md)
 
 ## Batch jobs
 
@@ -159,6 +164,7 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [Restarting beside a master that cannot load its log](full-disk-restart.md)
 - [Known issues of the masters that no fix removes](limits-of-the-masters.md)
 - [Addresses that change without a commit](member-addresses.md)
+- [A replaced master is a lost disk](replaced-masters.md)
 
 ## Commands
 
@@ -172,6 +178,7 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [Executing a plan](apply.md)
 - [A tutorial that a test runs](tutorial.md)
 - [Only evidence ends an action](apply-evidence.md)
+- [A queue for the clusters of a site](cluster-queue.md)
 
 ## Measurements of releases
 

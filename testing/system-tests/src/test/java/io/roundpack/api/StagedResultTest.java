@@ -25,6 +25,7 @@ import io.roundpack.result.ResultProducer;
 import io.roundpack.result.StagedFinisher;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.setup.RunSetup;
+import io.roundpack.system.harness.ExpectedFailure;
 import io.roundpack.system.harness.ProcessHarness;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -191,6 +192,23 @@ class StagedResultTest {
     /** The builder's step stands for the ordering of a new incumbent's moves. It lasts until it is interrupted. */
     @Test
     void aBetterRoundWhoseOutputIsSlowerThanTheStagedOneIsOnTime() throws Exception {
+        assertThat(publishWithSlowOutput().stop().cause()).contains("resume delivers");
+
+        try (Run run = Run.open(parent.resolve("run"), new SolveOptions().setDeadline(Duration.ofMillis(1)))) {
+            assertThat(run.solve(round -> {}).isOptimal()).isTrue();
+        }
+    }
+
+    @Test
+    @ExpectedFailure("the result must be that of the last round")
+    void aBetterRoundWhoseOutputIsSlowerThanTheStagedOneIsDelivered() throws Exception {
+        assertThat(publishWithSlowOutput().isOptimal())
+                .as("the result must be that of the last round")
+                .isTrue();
+    }
+
+    /** Checks that the result is on time, although the output of the last round is not. */
+    private RunResult publishWithSlowOutput() throws Exception {
         CountDownLatch interruption = new CountDownLatch(1);
         try (Run run = createRun();
                 StagingGroup group = StagingGroup.createForSingleRun()) {
@@ -216,12 +234,9 @@ class StagedResultTest {
                 }));
 
                 assertThat(schedule.estimated().result().isExpired()).isFalse();
-                assertThat(result.stop().cause()).contains("resume delivers");
                 interruption.await();
+                return result;
             }
-        }
-        try (Run run = Run.open(parent.resolve("run"), new SolveOptions().setDeadline(Duration.ofMillis(1)))) {
-            assertThat(run.solve(round -> {}).isOptimal()).isTrue();
         }
     }
 
