@@ -20,6 +20,7 @@ public record Stop(StopReason reason, String cause) {
 
     private static final String LATE_OUTPUT_CAUSE =
             "The deadline came before the last result was complete, so this one was prepared earlier.";
+    private static final String LATER_ROUND_NOTE = " A later round has another plan or bound, which resume delivers.";
 
     public static Stop fromStatus(RunStatus status) {
         if (!status.hasStop()) {
@@ -53,7 +54,10 @@ public record Stop(StopReason reason, String cause) {
                 || reason == StopReason.DETACHED
                 || reason == StopReason.CLUSTER_UNREACHABLE;
         if (isInterruption && stagedReason != StopReason.OPTIMAL && !cause.isEmpty()) {
-            return this;
+            // A remote cancellation is recognized by its cause, and its plan is not executable.
+            return hasBetterRound && !isRemoteCancellation()
+                    ? new Stop(reason, LATE_OUTPUT_CAUSE + LATER_ROUND_NOTE + " " + cause)
+                    : this;
         }
         StopReason newReason = stagedReason;
         if (isInterruption && stagedReason != StopReason.OPTIMAL) {
@@ -63,10 +67,7 @@ public record Stop(StopReason reason, String cause) {
         }
         return new Stop(
                 newReason,
-                LATE_OUTPUT_CAUSE
-                        + (hasBetterRound
-                                ? " A later round has another plan or bound, which resume delivers."
-                                : " It has the same incumbent and bound."));
+                LATE_OUTPUT_CAUSE + (hasBetterRound ? LATER_ROUND_NOTE : " It has the same incumbent and bound."));
     }
 
     /** Returns the value of stop_reason in result.json. */

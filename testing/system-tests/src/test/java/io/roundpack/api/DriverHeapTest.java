@@ -28,6 +28,8 @@ class DriverHeapTest {
     /** docs/operations.md gives a master 48 times the CSV file, and a run may take half of that. */
     private static final int RUN_HEAP_BYTES_PER_CSV_BYTE = 24;
 
+    private static final int OUT_OF_MEMORY_STATUS = 3;
+
     @TempDir
     private Path directory;
 
@@ -52,7 +54,11 @@ class DriverHeapTest {
                 directory.resolve("spec"), options.toSpec(TaskCode.getVersion()).toByteArray());
         List<String> command = new ArrayList<>(DriverTrialMain.createCommand());
         command.addAll(
-                1, List.of("-Xmx" + RUN_HEAP_BYTES_PER_CSV_BYTE * Files.size(input), "-XX:+ExitOnOutOfMemoryError"));
+                1,
+                List.of(
+                        "-Xmx" + RUN_HEAP_BYTES_PER_CSV_BYTE * Files.size(input),
+                        "-XX:+UseG1GC",
+                        "-XX:+ExitOnOutOfMemoryError"));
 
         Process trial = new ProcessBuilder(command)
                 .redirectInput(spec.toFile())
@@ -60,6 +66,7 @@ class DriverHeapTest {
                 .redirectOutput(ProcessBuilder.Redirect.DISCARD)
                 .start();
 
-        assertThat(trial.waitFor()).as("the exit status of the trial").isZero();
+        assertThat(trial.waitFor()).as("only a full heap may end it").isIn(0, OUT_OF_MEMORY_STATUS);
+        assertThat(trial.exitValue()).as("the exit status of the trial").isZero();
     }
 }

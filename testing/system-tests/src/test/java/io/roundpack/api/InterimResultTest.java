@@ -59,6 +59,9 @@ class InterimResultTest {
             auditDirectory(directory.getPath());
 
             Stop stop = new Stop(StopReason.DETACHED);
+            assertThat(producer.buildResult(definition, stop).reported().getOutcome())
+                    .as("the last round must have no executable plan")
+                    .isEqualTo(Outcome.MOVES_NOT_SEARCHED);
             assertThat(new ResultFiles(directory)
                             .publishResult(producer.buildInterimResult(definition, stop))
                             .getOutcome())

@@ -181,12 +181,24 @@ class StagedResultTest {
             try (ProcessHarness harness = new ProcessHarness(parent)) {
                 assertThat(harness.runCommand("status", parent.resolve("run"), "--json")
                                 .readStdout())
-                        .contains("was prepared earlier", hasLaterRounds ? "A later round" : "the same incumbent");
+                        .contains("was prepared earlier", hasLaterRounds ? "A later round" : "the same incumbent")
+                        .satisfies(status -> assertThat(reason == StopReason.DEADLINE && status.contains("interrupted"))
+                                .as("whether a run that has reached its deadline shows as interrupted")
+                                .isFalse());
                 harness.runCommand("verify", parent.resolve("run"), "--full");
                 assertThat(harness.runCommand("resume", parent.resolve("run")).readStdout())
                         .contains("(optimal)");
             }
         }
+    }
+
+    @Test
+    void aLaterRoundIsNamedBesideTheCauseOfAnInterruption() {
+        Stop stop = new Stop(StopReason.CLUSTER_UNREACHABLE, "No master answers.")
+                .markLateOutput(StopReason.DEADLINE, /* hasBetterRound= */ true);
+
+        assertThat(stop.reason()).isEqualTo(StopReason.CLUSTER_UNREACHABLE);
+        assertThat(stop.cause()).contains("resume delivers", "No master answers.");
     }
 
     /** The builder's step stands for the ordering of a new incumbent's moves. It lasts until it is interrupted. */

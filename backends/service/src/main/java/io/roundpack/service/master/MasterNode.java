@@ -102,7 +102,16 @@ public final class MasterNode implements Closeable {
             ScheduledExecutorService permitTimer = DaemonThreads.createPool("step-permits", 1);
             resources.register(permitTimer::shutdown);
             var unusedTimer = permitTimer.scheduleWithFixedDelay(
-                    stepPermits::grantPermits, 0, StepPermits.LEASE_TIME.toMillis() / 2, TimeUnit.MILLISECONDS);
+                    () -> {
+                        try {
+                            stepPermits.grantPermits();
+                        } catch (OutOfMemoryError e) {
+                            // It would cancel all later calls. HeapAccounts frees the heap meanwhile.
+                        }
+                    },
+                    0,
+                    StepPermits.LEASE_TIME.toMillis() / 2,
+                    TimeUnit.MILLISECONDS);
             DriverContext context = new DriverContext(
                     new LeaderHost(catalog, batchMaster, function.getCodeVersion(), metrics, watches, crashPoints),
                     function,
