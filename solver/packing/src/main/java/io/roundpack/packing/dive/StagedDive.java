@@ -39,6 +39,7 @@ public final class StagedDive {
             node = node.fixHosts(WarmStartRecords.toPatterns(checkpoint.getFixedHosts()))
                     .withSolution(WarmStartRecords.toWarmStart(checkpoint.getWarmStart()));
         }
+        boolean isFinalStage = node.residual.getTypeCount() <= MAX_FINAL_TYPE_COUNT;
         long stageWork = budget.getRemaining();
         double stepWorkPerType = FIXED_SHARE * STAGE_COUNT * stageWork / root.getTypeCount();
         while (node.residual.getTypeCount() > MAX_FINAL_TYPE_COUNT
@@ -47,8 +48,10 @@ public final class StagedDive {
             WorkBudget slice = budget.createSlice((long) (stepWorkPerType * node.residual.getTypeCount()));
             node = node.solveCoarseLp(MAX_STEP_SIZE, MAX_ITERATION_COUNT, random, slice);
         }
-        node.completeByFirstFit(node.solution.roundColumns(), incumbent);
-        if (node.residual.getTypeCount() == 0) {
+        if (!isFinalStage) {
+            node.completeByFirstFit(node.solution.roundColumns(), incumbent);
+        }
+        if (!isFinalStage && node.residual.getTypeCount() == 0) {
             return DiveCheckpoint.getDefaultInstance();
         }
         if (node.residual.getTypeCount() <= MAX_FINAL_TYPE_COUNT
