@@ -31,7 +31,9 @@ public final class TaskCode {
             "7e4eb2963bc73cdc",
             "0.6.0",
             "f0a95f2f188a5122",
-            "0.7.0");
+            "0.7.0",
+            "85d482f7c1d399b3",
+            "0.8.0");
 
     private TaskCode() {}
 

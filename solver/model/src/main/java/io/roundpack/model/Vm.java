@@ -209,7 +209,9 @@ public record Vm(
 
     /** Confines the final host to {@code hosts}, which are among the allowed ones. Unless a failure must be tolerated, {@link #allowedHosts} express that. */
     public Vm confineTo(Set<String> hosts, boolean toleratesFailure) {
-        return toleratesFailure ? withPlacementHosts(hosts) : withHostRules(requiredLabels, hosts);
+        return toleratesFailure && !(placementHosts.isEmpty() && hosts.equals(allowedHosts))
+                ? withPlacementHosts(hosts)
+                : withHostRules(requiredLabels, hosts);
     }
 
     public Vm withSpreadGroups(Set<String> groups) {
