@@ -187,6 +187,7 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [Figures of release 0.1.0](figures-0.1.0.md)
 - [Figures of release 0.2.0](figures-0.2.0.md)
 - [Figures of release 0.7.0](figures-0.7.0.md)
+- [Alternating runs against 0.8.0](alternating-runs.md)
 
 ## Bugs
 

@@ -18,6 +18,9 @@ Models noted these while they tested or fixed the code. None has a test. "Seen" 
 
 ## Deadlines and overload
 
+- A large run whose search for hosts stalls ends up to 30% before its deadline, with a gap, because that search cannot resume after the moves (seen).
+- Four clusters of 10,000 VMs were 1.5 s late under a deadline of 20 s, and 500 clusters on a saturated cluster had status 5 with 15 of 70 s unused (both seen).
+- Above 128 clusters, and in a burst of one process, only an estimate reserves the time for the output.
 - More time can give a worse first round: 30,000 VMs on three cores had 3,688 hosts after 12 s and 3,967 after 16 s (seen, as in 0.8.0).
 - For a cluster that is fetched by id, `--max-hosts` answers for that cluster alone, and `resume --max-moves` is refused.
 - A client with 2,000 runs whose machine had lost two thirds of its 8 cores was [late for 118 of them](first-plans.md#on-real-machines), by up to 4.7 s (seen).
@@ -55,6 +58,8 @@ Models noted these while they tested or fixed the code. None has a test. "Seen" 
 - With an outdated `--cluster` and an empty master at the former address, a restarting master applies the move and a caught-up one does not.
 - A master with a damaged file `member` takes the addresses of the first peer that answers, which may be a replaced master, and not those of its `--cluster` (seen).
 - An excluded master with another cluster's disk may block the restarts of the others.
+- If a driver's step gets its permit but no thread, as when the heap is full, its run stays admitted without a next step.
+- `list` of 16,000 runs takes 4 to 5 s (seen). Backup, restore and failover of an input that is stored in parts are untested.
 - A client that only the leader refuses waits until its deadline.
 - After a return to 0.7.0, one run of 0.8.0 makes `list` fail for all runs (seen).
 

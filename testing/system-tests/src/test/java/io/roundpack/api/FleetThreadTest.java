@@ -45,6 +45,6 @@ class FleetThreadTest extends SingleMasterTestBase {
             result.get();
         }
 
-        assertThat(threadCount).as("the threads that wait for a run").isLessThan(CLUSTER_COUNT);
+        assertThat(threadCount).as("the threads that wait for a run").isLessThanOrEqualTo(2L * MAX_ACTIVE_COUNT);
     }
 }
