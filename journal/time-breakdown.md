@@ -702,15 +702,7 @@ One pool on 400 worker cores took 272.5 s. Its 1515 attempts ran for 7664 s, 100
 Beside the pool, one master and 26 workers solved the twelve nights of [client-path.md](client-path.md#result), one after the other. The listener got the first executable plan after 2.2 to 6.4 s, with a median of 3.5 s.
 Only three were within 3 s, against eight earlier on one quiet machine, which was not measured again. All came from round 1, whose two tasks have 1.0 to 2.5 s of work units each.
 
-## Fourth measurement
-
-The questions:
-
-1. Admission and the scheduler have [one order](first-plans.md) since the third measurement, which has run only in simulation. Is the ordinary midnight slower than with 0.8.0, and where does its time go now?
-2. Do 10,000 nights on 200 workers with 120 s leave at most 5% without a search, and none that needs under 2 worker-seconds, also with a leader's heap of 2 GiB? The simulation has no cold code, no client and no collector.
-3. What do the later changes to the burst, the long tasks and the moves gain at full size, against 0.8.0 on the same machines?
-
-## What stands in the way of twice the limit
+## What stood in the way at the third measurement
 
 | Figure | Measured | Limit with these tasks | What stands in the way | The measurement | What to try |
 |---|---|---|---|---|---|
@@ -719,3 +711,208 @@ The questions:
 | Midnight, p99 | 69 s | 46 s | Within twice this limit, but 3.6 times that of freely divided work: the chains of rounds of the nights of 3,000 and 10,000 VMs, and six open ones | In the tail 80% of the slot time waits for other tasks. `staged_dive`, `migration_repack` and `shards` have tasks of 23 to 52 s | Divide those tasks |
 | One pool | 273 s | 205 s | Within twice this limit, but 14 times that of freely divided work. A round of the host search has about 50 tasks for 400 workers | The workers compute for 10% of their time, and 82% waits for other tasks | Divide the LP of a shard among tasks |
 | The first plan | 3.5 s | | The search and the opening of the moves follow each other in one task | The driver and the client add under 0.5 s in a warm process | A first plan from the current placement, in a short job beside round 1 |
+
+## Fourth measurement, at 50d66afd
+
+The questions:
+
+1. Admission and the scheduler have [one order](first-plans.md) since the third measurement, which has run only in simulation. Is the ordinary midnight slower than with 0.8.0, and where does its time go now?
+2. Do 10,000 nights on 200 workers with 120 s leave at most 5% without a search, and none that needs under 2 worker-seconds, also with a leader's heap of 2 GiB? The simulation has no cold code, no client and no collector.
+3. What do the later changes to the burst, the long tasks and the moves gain at full size, against 0.8.0 on the same machines?
+
+[first-plans.md](first-plans.md#on-real-machines) answers the second. To start sooner, the 492 workers were processes pinned to the cores of 62 machines, so these runs had fewer tunnels than the earlier ones.
+Every process was 30 to 35 s old. `check_run.py` replayed every finished plan: none was unsafe, lost or late.
+
+### Midnight before the changes
+
+On seed 8401, the p50, p90 and p99 were 13.5, 21 and 65 s with the new order. 0.8.0 then had 9.3 and 18 s on the same machines, and was stopped after 60 s. No run was loaded twice, and the fastest half waited 0.03 s for a slot, so we found no fault of the order.
+The slower run was profiled, and its leader lost 16% of its cores to the hypervisor instead of 8%. That leader started 90 runs per second, with less than one idle core. This chose the work on [the leader](leader-burst.md) and [the slowest nights](slowest-nights.md).
+
+### Midnight
+
+The runs are in their order, on the same machines. Those of 75 and 95 s were stopped then, so their proven nights are a lower limit. Seed 8402 was meant to be fresh, but had by then prompted four small changes to the search. So the last pair has another.
+
+| Build | Seed | Length | p50 | p90 | p99 | Proven | Withheld in the first 15 s: leader, worst client |
+|---|---|---|---|---|---|---|---|
+| 0.8.0 | 8402 | Whole | 9.3 s | 17.3 s | 54.0 s | 1,996 | 1%, 7% |
+| 50d66afd | 8402 | Whole | 4.5 s | 20.2 s | 48.1 s | 1,995 | 2%, 11% |
+| 0.8.0 | 8402 | 95 s | 16.6 s | 27.4 s | 56.7 s | 1,992 | 22%, 13% |
+| 50d66afd | 8402 | 75 s | 2.4 s | 20.0 s | 42.9 s | 1,989 | 3%, 17% |
+| 0.8.0 | 5917 | 95 s | 9.6 s | 17.9 s | 48.9 s | 1,990 | 2%, 8% |
+| 50d66afd | 5917 | 75 s | 2.8 s | 16.7 s | 41.5 s | 1,992 | 3%, 47% |
+
+The gain goes to the nights of 200 VMs. The median night of 1,000 VMs took 12.5, 8.7 and 8.2 s, against 10.6, 20.4 and 11.9 s. The whole runs have 125,843 hosts against 125,842, 72,190 moves against 73,585, and
+19,900 worker-seconds against 21,400. So the first pair has a worse p90, and one proven night less. We do not know why its median is twice that of the other two. That whole run of 50d66afd:
+
+2000 nights on 492 worker cores took 296.2 s. Their 14277 attempts ran for 19779 s, 100% of it on a core. Those that supplied results needed 18913 core-seconds.
+
+| Seconds of a night | p50 | p90 | p99 | Slowest |
+| --- | --- | --- | --- | --- |
+| Measured | 4.55 | 20.15 | 48.10 | 289.42 |
+| Limit with these rounds and tasks | 0.67 | 5.10 | 30.29 | 280.39 |
+| Limit if work divided freely | 0.00 | 0.12 | 17.85 | 37.99 |
+
+| Phase | Machines | Half, 90% and the last had finished at | Nights | Half, 90% and the last had finished at | p50 of a night | p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Submission | 5 | 20.54, 20.73, 20.73 | 2000 | 10.21, 14.52, 20.73 | 3.58 | 14.40 |
+| Host search | 492 | 78.74, 106.98, 296.14 | 1756 | 11.29, 18.77, 296.15 | 0.95 | 23.37 |
+| Moves | 492 | 44.67, 73.82, 283.45 | 644 | 19.33, 34.33, 283.45 | 4.26 | 25.05 |
+| Copy and proof check | 5 | 291.41, 296.23, 296.23 | 2000 | 11.90, 24.64, 296.23 | 0.22 | 5.01 |
+| Output | 5 | 291.44, 296.25, 296.25 | 2000 | 11.93, 24.70, 296.25 | 0.03 | 0.23 |
+
+90% had finished after 24.7 s.
+
+| Core time | Workers, up to 90% | Workers, the tail | Busiest master, up to 90% | Clients, up to 90% |
+| --- | --- | --- | --- | --- |
+| Computing | 63.2% | 10.7% | 39.2% | 25.2% |
+| JIT compiler | 24.6% | 1.3% | 11.3% | 21.8% |
+| Garbage collector | 0.9% | 0.2% | 2.6% | 1.2% |
+| Sending: RPC and TLS threads | 0.9% | 0.5% | 13.5% | 1.6% |
+| Sending: kernel, other processes | 1.1% | 1.1% | 10.6% | 2.8% |
+| Disk | 0.0% | 0.0% | 1.1% | 4.1% |
+| Withheld by the hypervisor | 1.7% | 1.2% | 1.2% | 2.7% |
+| This measurement | 0.1% | 0.1% | 0.2% | 0.2% |
+| Waiting | 7.4% | 84.8% | 20.3% | 40.5% |
+
+| Share of the slot time waiting for | Up to 90% | The tail |
+| --- | --- | --- |
+| An input | 0.4% | 0.1% |
+| The scheduler, or a proof check's task | 1.8% | 0.4% |
+| Other tasks of the round | 2.9% | 88.6% |
+| A driver | 2.9% | 0.3% |
+| A client, or a submission | 34.1% | 1.1% |
+
+| Mean seconds on the critical path | Fastest half | To 90% | To 99% | Slowest 1% |
+| --- | --- | --- | --- | --- |
+| The last task's work | 0.30 | 1.95 | 8.49 | 106.60 |
+| A slower machine | 0.01 | 0.14 | 1.03 | 2.06 |
+| Waiting for a slot | 0.00 | 0.58 | 5.70 | 8.53 |
+| Fault or duplicate | 0.00 | 0.01 | 0.12 | 1.52 |
+| Inputs, results, combining | 0.04 | 0.06 | 0.14 | 0.61 |
+| Driver | 0.10 | 1.41 | 3.65 | 3.15 |
+| Upload, admission, round 0 | 2.75 | 6.01 | 7.82 | 9.94 |
+| Client | 0.43 | 0.53 | 2.32 | 1.74 |
+
+A worker's time per work unit, relative to the median, at p1, p10, p90 and p99: 0.80, 0.91, 1.26, 1.83.
+
+| Kind of task | Attempts | Worker-seconds | Without a used result | p50 | p99 |
+| --- | --- | --- | --- | --- | --- |
+| `opening` | 3512 | 3624 | 17 | 0.66 | 4.58 |
+| `main_tree` | 1027 | 2343 | 396 | 1.48 | 15.52 |
+| `migration_proof` | 593 | 2063 | 67 | 2.97 | 10.48 |
+| `migration_shard` | 397 | 1578 | 82 | 3.96 | 8.29 |
+| `backtracking_dive` | 683 | 1346 | 10 | 1.75 | 5.80 |
+| `migration_auction` | 631 | 1121 | 20 | 1.40 | 4.21 |
+| `migration_repack` | 331 | 1063 | 58 | 2.73 | 10.36 |
+| `root_lp` | 752 | 807 | 19 | 0.66 | 5.49 |
+| `migration_pricing` | 384 | 789 | 36 | 1.82 | 5.64 |
+| `staged_dive` | 176 | 680 | 20 | 3.40 | 9.95 |
+
+| Night | Seconds | Worker-seconds | Rounds: hosts, moves | Gap | Main causes, in seconds |
+| --- | --- | --- | --- | --- | --- |
+| `database-replicas-n200-41` | 289.4 | 485 | 217, 0 | 1 | The last task's work 267; Waiting for a slot 10; Driver 5 |
+| `database-replicas-n200-40` | 289.1 | 482 | 220, 0 | 1 | The last task's work 263; Driver 11; Waiting for a slot 10 |
+| `analytics-n200-15` | 289.1 | 601 | 86, 0 | 1 | The last task's work 264; Waiting for a slot 10; Driver 8 |
+| `services-equal-n1000-05` | 285.5 | 620 | 58, 0 | 1 | The last task's work 266; Waiting for a slot 9; Upload, admission, round 0 7 |
+| `services-equal-n1000-02` | 285.2 | 572 | 49, 0 | 1 | The last task's work 267; Waiting for a slot 8; Upload, admission, round 0 7 |
+| `services-equal-n1000-04` | 281.4 | 653 | 55, 5 | 0 | The last task's work 255; Upload, admission, round 0 11; Waiting for a slot 11 |
+| `dedicated-overhead-n3000-00` | 115.5 | 684 | 13, 1 | 0 | The last task's work 83; Fault or duplicate 17; Upload, admission, round 0 11 |
+| `services-equal-n10000-00` | 105.9 | 774 | 25, 1 | 0 | The last task's work 70; Driver 15; Waiting for a slot 12 |
+| `vps-shared-n1000-11` | 83.7 | 385 | 10, 4 | 0 | The last task's work 59; Upload, admission, round 0 10; Waiting for a slot 9 |
+| `analytics-n200-38` | 78.5 | 536 | 25, 1 | 0 | The last task's work 52; Driver 10; Waiting for a slot 10 |
+| `storage-clusters-n3000-00` | 75.4 | 433 | 9, 3 | 0 | The last task's work 52; Upload, admission, round 0 18; A slower machine 3 |
+| `cloud-noise-n1000-02` | 71.7 | 229 | 7, 4 | 0 | The last task's work 49; Upload, admission, round 0 9; Waiting for a slot 8 |
+| `analytics-n3000-00` | 61.4 | 446 | 8, 2 | 0 | The last task's work 39; Upload, admission, round 0 11; Waiting for a slot 5 |
+| `analytics-n1000-03` | 58.3 | 121 | 3, 5 | 0 | The last task's work 27; Upload, admission, round 0 11; Waiting for a slot 9 |
+| `workers-large-pools-n10000-01` | 57.5 | 356 | 4, 1 | 0 | The last task's work 16; Upload, admission, round 0 16; Waiting for a slot 11 |
+| `workers-large-pools-n10000-00` | 54.9 | 365 | 4, 1 | 0 | The last task's work 17; Upload, admission, round 0 15; Waiting for a slot 11 |
+| `services-equal-n3000-01` | 51.8 | 306 | 17, 1 | 0 | The last task's work 31; Upload, admission, round 0 11; Waiting for a slot 6 |
+| `services-equal-n10000-01` | 51.1 | 295 | 6, 1 | 0 | Upload, admission, round 0 19; The last task's work 16; Waiting for a slot 12 |
+| `series-large-n10000-00` | 48.6 | 248 | 4, 1 | 0 | The last task's work 17; Upload, admission, round 0 15; Waiting for a slot 12 |
+| `analytics-n1000-02` | 48.6 | 80 | 5, 4 | 0 | The last task's work 23; Upload, admission, round 0 11; Waiting for a slot 7 |
+| `series-large-n10000-01` | 48.1 | 271 | 4, 1 | 0 | The last task's work 16; Upload, admission, round 0 12; Waiting for a slot 12 |
+
+### One pool of 100,000 VMs
+
+`analytics-t1` with the fresh seed 8403, whose 28,354 hosts are at 73% load. Each row is one run with one master, and has exit status 0.
+
+| Build | Workers | Hosts | Bound | Moves | Their bound | Worker-seconds | Result after |
+|---|---|---|---|---|---|---|---|
+| 0.8.0 | 8 | 20,887 | 20,828 | 54,680 | 17,651 | 1,262 | 234 s |
+| 50d66afd | 8 | 20,882 | 20,829 | 55,352 | 17,704 | 1,411 | 248 s |
+| 50d66afd | 200 | 20,862 | 20,831 | 68,341 | 17,834 | 14,863 | 261 s |
+
+200 workers pass the final hosts of 8 after 91 s instead of 196, and reach their bound after 106 s instead of 184. Their 20 fewer hosts come with 13,000 more moves. This is the shape on which the [exchanges](move-exchanges.md) gain least. On 200 workers:
+
+One pool on 200 worker cores took 260.8 s. Its 4775 attempts ran for 14632 s, 100% of it on a core. Those that supplied results needed 14359 core-seconds.
+
+| Seconds of a night | p50 | p90 | p99 | Slowest |
+| --- | --- | --- | --- | --- |
+| Measured | 260.81 | 260.81 | 260.81 | 260.81 |
+| Limit with these rounds and tasks | 192.12 | 192.12 | 192.12 | 192.12 |
+| Limit if work divided freely | 71.80 | 71.80 | 71.80 | 71.80 |
+
+| Phase | Machines | Half, 90% and the last had finished at | Nights | Half, 90% and the last had finished at | p50 of a night | p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Submission | 1 | 11.01, 11.01, 11.01 | 1 | 11.01, 11.01, 11.01 | 11.01 | 11.01 |
+| Host search | 200 | 211.80, 232.56, 232.59 | 1 | 232.66, 232.66, 232.66 | 221.65 | 221.65 |
+| Moves | 162 | 239.18, 241.43, 242.07 | 1 | 255.16, 255.16, 255.16 | 22.50 | 22.50 |
+| Copy and proof check | 1 | 257.80, 257.80, 257.80 | 1 | 257.80, 257.80, 257.80 | 2.64 | 2.64 |
+| Output | 1 | 260.81, 260.81, 260.81 | 1 | 260.81, 260.81, 260.81 | 3.01 | 3.01 |
+
+90% had finished after 240.8 s.
+
+| Core time | Workers, up to 90% | Workers, the tail | Busiest master, up to 90% | Clients, up to 90% |
+| --- | --- | --- | --- | --- |
+| Computing | 32.5% | 1.0% | 2.4% | 11.7% |
+| JIT compiler | 4.1% | 0.4% | 1.5% | 3.0% |
+| Garbage collector | 0.8% | 0.0% | 0.1% | 0.8% |
+| Sending: RPC and TLS threads | 0.5% | 0.3% | 1.4% | 0.2% |
+| Sending: kernel, other processes | 0.9% | 0.9% | 3.5% | 0.9% |
+| Disk | 0.0% | 0.0% | 0.0% | 0.0% |
+| Withheld by the hypervisor | 1.4% | 1.5% | 0.8% | 0.9% |
+| This measurement | 0.1% | 0.1% | 0.1% | 0.0% |
+| Waiting | 59.7% | 95.7% | 90.1% | 82.5% |
+
+| Share of the slot time waiting for | Up to 90% | The tail |
+| --- | --- | --- |
+| An input | 0.5% | 0.0% |
+| The scheduler, or a proof check's task | 0.3% | 0.0% |
+| Other tasks of the round | 55.6% | 5.7% |
+| A driver | 8.8% | 65.6% |
+| A client, or a submission | 4.6% | 28.3% |
+
+| Mean seconds on the critical path | All |
+| --- | --- |
+| The last task's work | 189.56 |
+| A slower machine | 9.61 |
+| Waiting for a slot | 0.06 |
+| Fault or duplicate | 0.00 |
+| Inputs, results, combining | 10.66 |
+| Driver | 34.25 |
+| Upload, admission, round 0 | 7.96 |
+| Client | 8.70 |
+
+A worker's time per work unit, relative to the median, at p1, p10, p90 and p99: 0.83, 0.92, 1.16, 1.27.
+
+| Kind of task | Attempts | Worker-seconds | Without a used result | p50 | p99 |
+| --- | --- | --- | --- | --- | --- |
+| `shards` | 3861 | 12339 | 176 | 2.43 | 10.24 |
+| `waste_bound` | 412 | 928 | 33 | 2.08 | 7.27 |
+| `migration_shard` | 173 | 799 | 12 | 4.86 | 7.65 |
+| `bound_tree` | 286 | 394 | 47 | 1.15 | 3.52 |
+| `class_bound` | 40 | 155 | 3 | 4.16 | 5.42 |
+| `migration_boxes` | 2 | 9 | 2 | 1.51 | 7.47 |
+| `migration_exchange` | 1 | 7 | 0 | 7.34 | 7.34 |
+
+## What stands in the way of the targets
+
+| Figure | Target | Measured | What stands in the way | The measurement |
+|---|---|---|---|---|
+| Midnight, p50 | 2 s: missed | 4.5, 2.4 and 2.8 s, against a limit of 0.7 s | The cold leader and the cold clients have no reserve, so a slow one queues its nights | In the worst run the leader started 60 to 175 runs per second with about one idle core, and the fastest half waited 2.8 s for round 0. In the last, four clients had medians of 1.7 to 2.1 s, and the one that lost 47% of its cores had 6.7 s. The compiler takes about 2 cores of each client |
+| Midnight, p99 | 30 s: missed | 48, 43 and 42 s | The limit with these tasks is itself 30 s, and all first plans precede any second round | The workers are saturated for about 35 s, with a quarter of their time in the compiler. The nights around the p99 spend 16 to 23 s in their tasks, 5 to 12 s waiting for slots, and 5 to 15 s before round 1 |
+| The share of proven nights | No lower: missed by one night in one run | 1,995 against 1,996 | Five nights keep a gap of one host | They run 49 to 220 narrow rounds, while 89% of the slot time waits |
+| One pool on 200 workers against 8 | 3 times sooner: missed | 2.2 times for the hosts, and 1.7 for the bound. The plan is no sooner | The moves begin only after the whole search for hosts, and a round lasts as long as its slowest shard | The workers compute for 33% of the time, and 56% waits for other tasks. Round 0, the driver and the client take 51 s |
+| The same | No more moves at equal hosts: not shown | The runs end on different hosts | | |
+
+[move-exchanges.md](move-exchanges.md) has the twelve shapes of pools.
