@@ -40,3 +40,16 @@ With the values of the table and all other changes of that day, 100,000 VMs went
 
 A night of 6,000 VMs with stopped ones took 21 s, and 12 s with 0.8.0.
 The tasks of round 1 that order the moves get a budget that follows their items: 9.0 billion work units for 3,238 moves, against 3.9 billion for 1,185 moves and 2,329 relocations of stopped VMs. That budget was not changed.
+
+## 57 random inputs
+
+[deadline_check.py](scripts/README.md) solved the seeds from 100, 200 and 300 on at f8212ee9: 1,000 to 100,000 VMs, deadlines of 30 to 90 s, and four cores each, which a test suite shared. So a late run is no proof, and the check of 200 inputs on idle cores is still owed.
+Every result passed `verify`.
+
+| Runs | Result |
+|---|---|
+| 47 | On time, with status 0 |
+| 1 | On time, with `max_moves_exceeded` |
+| 7 | On time, with status 5 and at most 18% of the deadline unused. Five had no search, the smallest with 13,004 VMs and 31 s |
+| 1 | Seed 104, 83,161 VMs with all features: 29 s late. Reading, round 0 and one output took 121 s, for a deadline of 85 |
+| 1 | **Seed 216, 52,181 VMs in two clusters with all features: 41 s late,** although those steps took 68 s of its 71. The cause is unknown |

@@ -18,6 +18,8 @@ Models noted these while they tested or fixed the code. None has a test. "Seen" 
 
 ## Deadlines and overload
 
+- [One random input](deadline-floor.md#57-random-inputs) was 41 s late on shared cores, and five of 13,000 to 62,000 VMs got no search (seen).
+- A client with 2,000 runs on about 2.5 cores was late for 118 of them, by up to 4.7 s, and 987 had no search (seen).
 - A large run whose search for hosts stalls ends up to 30% before its deadline, with a gap, because that search cannot resume after the moves (seen).
 - Four clusters of 10,000 VMs were 1.5 s late under a deadline of 20 s, and 500 clusters on a saturated cluster had status 5 with 15 of 70 s unused (both seen).
 - Above 128 clusters, and in a burst of one process, only an estimate reserves the time for the output.
