@@ -63,7 +63,7 @@ Seconds of an ordinary midnight, 2,000 nights with 300 s, as p50, p90 and p99:
 ## On real machines
 
 The 2,000 nights of seed 8401, five times within 10 s, with 120 s. There were three masters and five clients of 8 cores, and 200 pinned one-core workers on 25 machines. Each row is one run.
-`check_run.py` replayed all plans, and none was unsafe or lost. Only the run with a starved client had late ones. A night's need is its worker time in an ordinary midnight.
+`check_run.py` replayed all plans, and none was unsafe or lost. Only the first run with a starved client had late ones. A night's need is its worker time in an ordinary midnight.
 
 | Build, leader's heap | Without a search | Of those, needing under 2 s | Exit status 5 for their moves | Proven | Worker-seconds | p50, p90 |
 |---|---|---|---|---|---|---|
@@ -72,12 +72,16 @@ The 2,000 nights of seed 8401, five times within 10 s, with 120 s. There were th
 | This order, 2 GiB | 793 | 62 | 376 | 8,627 | 16,166 | 22, 105 s |
 | With the [memory of a waiting run](#the-memory-of-a-waiting-run), 2 GiB, and a starved client | 1,092 | 546 | 377 | 8,522 | 20,554 | 35, 115 s |
 | The 8,000 nights of that run's other clients | 105 | 0 | 338 | 7,553 | 19,168 | 26, 100 s |
+| 50d66afd, 2 GiB, and a client that lost a third of its cores | 144 | 13 | 424 | 9,414 | 22,093 | 23, 100 s |
 
 The simulation had predicted both the success and the failure. It does not know the nights whose moves were searched, but too briefly for exit status 0.
 The first plans occupy the workers until second 100, so those nights get a few seconds for all their later rounds.
 
 With the new memory estimate, the workers were idle for at most 6% of the time from second 30 to 114, and the leader had no full collection. But the hypervisor withheld 55% to 70% of one client's cores
 for the whole run. Half of its nights were created only after a minute, its calls timed out, and 118 of its results were late, by up to 4.7 s. So the cluster got only about nine tenths of the load.
+
+In the last run the workers stayed busy, and no night was late. It meets the limit of 5% without a search, but 13 cheap nights miss the other target. They are among 40 nights of 1,000 VMs that the slow client took 53 s to create, and that
+ended without a search after 63 of their 120 s. We suspect that the client derives its reserve from that time, and have not confirmed or fixed it.
 
 ## The memory of a waiting run
 

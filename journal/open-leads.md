@@ -26,6 +26,7 @@ Models noted these while they tested or fixed the code. None has a test. "Seen" 
 - More time can give a worse first round: 30,000 VMs on three cores had 3,688 hosts after 12 s and 3,967 after 16 s (seen, as in 0.8.0).
 - For a cluster that is fetched by id, `--max-hosts` answers for that cluster alone, and `resume --max-moves` is refused.
 - A client with 2,000 runs whose machine had lost two thirds of its 8 cores was [late for 118 of them](first-plans.md#on-real-machines), by up to 4.7 s (seen).
+- Nights that an overloaded client took 53 s to create [ended without a search](first-plans.md#on-real-machines) after 63 of their 120 s, some as `detached` (seen).
 - In an overload, about 4% of the nights end with exit status 5 for their moves. Their later rounds rank as improvements, like those of nights that have exit status 0 (seen).
 - Each cluster's `instance.json` lists all skipped clusters, and each VM with a partner outside the plan stores the names of almost all hosts.
 
