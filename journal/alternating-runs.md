@@ -14,6 +14,18 @@ Each table has three alternating runs of 1cefa25d and of the named commit, on a 
 | Their longest | 28.0, 25.1, 27.0 | 24.0, 21.7, 22.4 |
 | Their moves, equal in all runs | 6,390 | 6,443 |
 
+## The usual night, at 9d4aa463
+
+The same, with the seeds 9221 and 9222. Both commits proved all 51 nights. The longest night is shorter, but the moves have risen by 3.6%. Which change costs them is unknown.
+
+| Figure | 0.8.0 | 9d4aa463 |
+|---|---|---|
+| 27 hosting nights, median seconds | 2.0, 1.8, 1.7 | 1.8, 2.0, 1.8 |
+| Their longest | 5.1, 4.6, 4.5 | 4.9, 4.9, 4.8 |
+| 24 mixed nights, median seconds | 8.6, 8.2, 8.1 | 7.8, 8.1, 8.0 |
+| Their longest | 29.9, 28.1, 29.0 | 18.4, 17.6, 17.7 |
+| Their moves, equal in all runs | 6,549 | 6,784 |
+
 ## Two pools, at d898c2ae
 
 `bench/generate --suite region --seed 9301`. Both ran at once, each with `--workers 16 --deadline 300s`. The hosts were proven, and the plans equal in all runs, so each pool is one sample of the moves.
