@@ -1,5 +1,7 @@
 package io.roundpack.cli.node;
 
+import static io.roundpack.cli.node.NodeProcesses.START_TIMEOUT;
+
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
 import com.google.common.net.HostAndPort;
@@ -40,7 +42,6 @@ import picocli.CommandLine.Spec;
         description = "Start the nodes of this machine's cluster that are not running, and print its address.",
         footer = "  roundpack cluster start --masters 3 --workers 8")
 final class ClusterStartCommand implements Callable<Integer> {
-    private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
     /** A problem that outlasts this, such as a damaged pack or a full disk, needs the running cluster to be removed. */
     private static final Duration HEALTH_TIMEOUT = Duration.ofSeconds(10);
     /** The slots of a process share its compiled code and cached inputs. */
@@ -273,9 +274,7 @@ final class ClusterStartCommand implements Callable<Integer> {
     }
 
     private static String describeExits(NodeProcesses processes, List<String> names) {
-        return names.stream()
-                .map(name -> name + " has exited. See " + processes.getLogFile(name) + ".")
-                .collect(Collectors.joining(" "));
+        return names.stream().map(processes::describeExit).collect(Collectors.joining(" "));
     }
 
     private static List<String> listProblems(ClusterSnapshot snapshot) {

@@ -1,5 +1,8 @@
 package io.roundpack.cli.node;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.net.HostAndPort;
@@ -8,6 +11,7 @@ import io.roundpack.api.Backend;
 import io.roundpack.cli.Console;
 import io.roundpack.cli.StateHome;
 import io.roundpack.model.BadInputException;
+import io.roundpack.service.client.ClusterClient;
 import io.roundpack.store.AtomicFiles;
 import io.roundpack.store.replicated.membership.MemberAdminClient;
 import java.io.IOException;
@@ -100,9 +104,15 @@ final class LocalMasters {
                     newAddresses.add(address);
                 }
             }
+            Map<String, ProcessHandle> newNodes = new LinkedHashMap<>();
             for (Map.Entry<String, HostAndPort> master : addressByName.entrySet()) {
-                if (newAddresses.contains(master.getValue()) && !nodes.containsKey(master.getKey())) {
-                    var unused = startMaster(processes, master.getKey(), master.getValue(), cluster, options);
+                if (newAddresses.contains(master.getValue())) {
+                    ProcessHandle node = nodes.get(master.getKey());
+                    newNodes.put(
+                            master.getKey(),
+                            node != null
+                                    ? node
+                                    : startMaster(processes, master.getKey(), master.getValue(), cluster, options));
                 }
             }
             if (growsFromOne) {
@@ -111,6 +121,7 @@ final class LocalMasters {
             }
             List<HostAndPort> masters;
             try {
+                awaitResponses(processes, cluster, newNodes, addressByName);
                 masters = MasterChanges.changeMasters(cluster, (leader, credentials) -> {
                     MemberAdminClient client = new MemberAdminClient(leader, credentials);
                     return growsFromOne ? client.addConfiguredMasters(newAddresses) : client.addMasters(newAddresses);
@@ -124,6 +135,27 @@ final class LocalMasters {
             StateHome.writeLocalMasters(addressByName);
             Files.deleteIfExists(markerFile);
             return masters;
+        }
+    }
+
+    /** The leader refuses a new master that does not respond within seconds, which a JVM can need to start. */
+    private static void awaitResponses(
+            NodeProcesses processes,
+            Backend.Cluster cluster,
+            Map<String, ProcessHandle> nodes,
+            Map<String, HostAndPort> addressByName)
+            throws IOException, InterruptedException {
+        Stopwatch startTime = Stopwatch.createStarted();
+        try (ClusterClient client = cluster.openClient()) {
+            for (Map.Entry<String, ProcessHandle> node : nodes.entrySet()) {
+                while (startTime.elapsed().compareTo(NodeProcesses.START_TIMEOUT) < 0
+                        && !client.isResponding(requireNonNull(addressByName.get(node.getKey())))) {
+                    if (!node.getValue().isAlive()) {
+                        throw new BadInputException(processes.describeExit(node.getKey()));
+                    }
+                    Thread.sleep(NodeProcesses.POLL_INTERVAL.toMillis());
+                }
+            }
         }
     }
 

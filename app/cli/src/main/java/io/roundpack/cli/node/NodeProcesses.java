@@ -27,6 +27,7 @@ import java.util.function.Predicate;
  */
 final class NodeProcesses implements Closeable {
     static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+    static final Duration START_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
 
     private final Path directory;
@@ -88,7 +89,11 @@ final class NodeProcesses implements Closeable {
         return nodes.size();
     }
 
-    Path getLogFile(String name) {
+    String describeExit(String name) {
+        return name + " has exited. See " + getLogFile(name) + ".";
+    }
+
+    private Path getLogFile(String name) {
         return directory.resolve(name + ".log");
     }
 

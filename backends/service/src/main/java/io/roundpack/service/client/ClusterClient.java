@@ -99,6 +99,11 @@ public final class ClusterClient implements AutoCloseable {
         return new ClusterSnapshot(masters);
     }
 
+    /** Returns whether {@code master} responds. It need not be a member of the cluster. */
+    public boolean isResponding(HostAndPort master) {
+        return countResponses(requestStatuses(List.of(master), SNAPSHOT_TIMEOUT)) > 0;
+    }
+
     private Map<HostAndPort, MasterStatus> requestStatuses(List<HostAndPort> masters, Duration responseTimeout) {
         Map<HostAndPort, ListenableFuture<MasterStatus>> responses = Maps.toMap(
                 masters,

@@ -181,6 +181,27 @@ class LocalClusterCommandTest extends CommandTestBase {
         assertThat(Files.readAllLines(file)).hasSize(3).doesNotContainAnyElementsOf(fiveMasters.subList(1, 3));
     }
 
+    /** The leader waits 10 s for the response of a new master. */
+    @Test
+    void additionWaitsForAMasterThatStartsSlowly() throws IOException {
+        harness.runCommand(
+                "cluster",
+                "start",
+                "--workers=0",
+                "--port",
+                TestCluster.reserveAddressRange().getPort());
+        Path binDirectory = Files.createDirectory(harness.resolvePath("bin"));
+        Path setsid = Files.writeString(
+                binDirectory.resolve("setsid"), "#!/bin/sh\nsleep 15\nPATH=${PATH#*:} exec setsid \"$@\"\n");
+        assertThat(setsid.toFile().setExecutable(true)).isTrue();
+        List<String> launcher = new ArrayList<>(List.of("env", "PATH=" + binDirectory + ":" + System.getenv("PATH")));
+        launcher.addAll(JavaCommand.createCommand(Main.class, List.of()));
+
+        RoundpackProcess addition = harness.startProcess(launcher, "cluster", "add-master");
+
+        assertThat(addition.expectExit(0).readStdout()).contains("2 masters");
+    }
+
     /** The files of an add-master that was interrupted before its request. */
     @Test
     void startDoesNotWaitForAMasterThatWasNeverAdded() throws IOException {
@@ -215,7 +236,7 @@ class LocalClusterCommandTest extends CommandTestBase {
                         third + " master-at-" + third.getPort()));
 
         assertThat(harness.startCommand("cluster", "add-master").expectExit(2).readStderr())
-                .contains("No master with this cluster's credentials answers");
+                .contains("master-at-" + third.getPort() + " has exited");
 
         assertThat(harness.runCommand("cluster", "stop").readStdout()).contains("Stopped 2 processes");
     }
