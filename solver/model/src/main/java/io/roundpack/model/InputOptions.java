@@ -1,7 +1,9 @@
 package io.roundpack.model;
 
 import com.google.common.collect.ImmutableMap;
+import io.roundpack.model.schema.ClusterPolicy;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -170,6 +172,14 @@ public record InputOptions(
                 objective,
                 decimalMark,
                 reading);
+    }
+
+    /** Returns the spare hosts of the cluster's policy, or else {@code spareHosts}. */
+    public int getSpareHostCount(@Nullable String cluster) {
+        return Optional.ofNullable(cluster)
+                .map(reading.schema().clusters()::get)
+                .map(ClusterPolicy::spareHosts)
+                .orElse(spareHosts);
     }
 
     public InputOptions withToleratedFailures(int failureCount) {

@@ -69,7 +69,7 @@ public record InputSource(
     }
 
     public int getSpareHostCount() {
-        return findPolicy().map(ClusterPolicy::spareHosts).orElse(options.spareHosts());
+        return options.getSpareHostCount(cluster);
     }
 
     public int getMinHostCount() {
@@ -84,7 +84,7 @@ public record InputSource(
         return findPolicy().map(ClusterPolicy::objective).orElse(options.objective());
     }
 
-    private Optional<ClusterPolicy> findPolicy() {
+    public Optional<ClusterPolicy> findPolicy() {
         return Optional.ofNullable(cluster).map(options.reading().schema().clusters()::get);
     }
 

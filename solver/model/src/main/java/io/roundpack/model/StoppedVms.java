@@ -187,7 +187,7 @@ final class StoppedVms {
         // The pin would extend to its affinity group, and exempt the running members from their restarts.
         if (isPinned
                 && !row.pinned()
-                && source.options().toleratedFailures() > 0
+                && source.getToleratedFailureCount() > 0
                 && groups.stream()
                         .anyMatch(group -> group.kind == GroupKind.AFFINITY && !droppedGroups.contains(group))) {
             return Optional.empty();

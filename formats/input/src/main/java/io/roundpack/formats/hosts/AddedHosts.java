@@ -5,8 +5,10 @@ import static com.google.common.collect.ImmutableMultiset.toImmutableMultiset;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Multiset;
 import io.roundpack.formats.binding.HostFields;
+import io.roundpack.formats.site.HostClusters.Location;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.HostAction;
+import io.roundpack.model.InputOptions;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -17,7 +19,7 @@ import java.util.stream.IntStream;
 final class AddedHosts {
     private static final Pattern PROVISIONAL_NAME = Pattern.compile(".*new-\\d+");
 
-    private record Entry(String name, Optional<String> cluster, String action) {
+    private record Entry(String name, Location cluster, String action) {
         boolean hasAction(HostAction.Kind kind) {
             return Ascii.equalsIgnoreCase(action, kind.name());
         }
@@ -32,9 +34,9 @@ final class AddedHosts {
 
     /**
      * Refuses an added host with a provisional name and without a VM. Spares are added before the first move, so a
-     * VM on any added host confirms them. {@code clusters} has the cluster of each row, and {@code spareCount} applies to each cluster.
+     * VM on any added host confirms them. {@code clusters} has the cluster of each row.
      */
-    static void checkHosts(HostRows hosts, List<Optional<String>> clusters, int spareCount, Set<String> currentHosts) {
+    static void checkHosts(HostRows hosts, List<Location> clusters, InputOptions options, Set<String> currentHosts) {
         List<String> actions = hosts.readTexts(HostFields.PLAN_ACTION);
         List<Entry> entries = IntStream.range(0, actions.size())
                 .mapToObj(index -> new Entry(hosts.listNames().get(index), clusters.get(index), actions.get(index)))
@@ -44,11 +46,14 @@ final class AddedHosts {
         Multiset<Optional<String>> idleHostClusters = entries.stream()
                 .filter(entry -> entry.hasAction(HostAction.Kind.SPARE)
                         || (entry.isProvisional() && !currentHosts.contains(entry.name)))
-                .map(Entry::cluster)
+                .map(entry -> entry.cluster.formatKey())
                 .collect(toImmutableMultiset());
         List<String> idleNames = addedEntries.stream()
                 .filter(entry -> !currentHosts.contains(entry.name)
-                        && (!isExecuted || idleHostClusters.count(entry.cluster) > spareCount))
+                        && (!isExecuted
+                                || idleHostClusters.count(entry.cluster.formatKey())
+                                        > options.getSpareHostCount(
+                                                entry.cluster.cluster().orElse(null))))
                 .map(Entry::name)
                 .map(BadInputException::quoteText)
                 .toList();

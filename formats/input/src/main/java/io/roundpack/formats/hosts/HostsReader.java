@@ -133,7 +133,7 @@ final class HostsReader {
         LinkSpeedColumn linkSpeeds = new LinkSpeedColumn(table, speedColumn, isEmpty);
         resources.replaceResource(
                 "memory", memory -> SystemVms.reserveMemory(memory, systemVmSizes, clusters, reading.kilobyte()));
-        AddedHosts.checkHosts(rows, clusters, options.spareHosts(), currentHosts);
+        AddedHosts.checkHosts(rows, locations, options, currentHosts);
         SurplusFields.checkRows(table.table(), listHeaders(table, List.of(HostFields.NAME)), errors);
         errors.throwIfAny();
         rows.findExportedTable().ifPresent(sheet -> sheet.errors().throwIfAny());

@@ -115,6 +115,8 @@ public record SiteBuilder(
                                 vm.requiredLabels(), sourceRules.restrictHosts(vm.row(), vm.allowedHosts(), hostNames)))
                         .toList();
                 sourceRules.checkEvacuations(vms, listedHosts);
+                InputSource clusterSource = source.withCluster(cluster.orElse(null), 1, List.of(), List.of());
+                sourceRules.checkFailoverCapacity(vms, clusterSource);
                 workloads.put(
                         cluster,
                         new HostClusterBuilder(
@@ -122,10 +124,7 @@ public record SiteBuilder(
                                         restrictedVms,
                                         listedHosts,
                                         startDemands.restrictHosts(hostVms, listedHosts))
-                                .buildWorkload(
-                                        source.withCluster(cluster.orElse(null), 1, List.of(), List.of()),
-                                        roles,
-                                        fixedMembers));
+                                .buildWorkload(clusterSource, roles, fixedMembers));
             } catch (BadInputException e) {
                 skippedClusters.add(new SkippedCluster(
                         cluster.orElse(""), List.copyOf(hostNames), listedHosts, String.valueOf(e.getMessage())));

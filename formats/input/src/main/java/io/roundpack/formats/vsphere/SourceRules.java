@@ -1,6 +1,8 @@
 package io.roundpack.formats.vsphere;
 
 import static io.roundpack.model.BadInputException.quoteText;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toSet;
 
 import io.roundpack.formats.binding.Binding;
@@ -12,10 +14,12 @@ import io.roundpack.formats.table.RowException;
 import io.roundpack.formats.vms.RowFilter;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Host;
+import io.roundpack.model.InputSource;
 import io.roundpack.model.ReadOptions;
 import io.roundpack.model.Vm;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -99,6 +103,23 @@ public record SourceRules(
                                 + ", but vSphere cannot migrate it to any host that accepts VMs, because of "
                                 + hosts.describeObstacles(needs, names, openHosts) + "."))
                 .toList());
+    }
+
+    /** Throws a {@link BadInputException} if a plan of {@code clusterVms} could give up the capacity that HA reserves. */
+    public void checkFailoverCapacity(List<Vm> clusterVms, InputSource source) {
+        boolean namesClusters = binding.findColumn(VmFields.CLUSTER).isPresent();
+        vms.admissionControl.checkCluster(
+                clusterVms.stream()
+                        .flatMap(vm -> vms.findNeeds(vm.row()).stream())
+                        .map(needs -> new AdmissionControl.ClusterName(
+                                namesClusters
+                                        ? DetailSheet.getText(binding, needs.row, VmFields.CLUSTER)
+                                        : requireNonNullElse(source.cluster(), ""),
+                                DetailSheet.getText(binding, needs.row, VmFields.VCENTER)))
+                        // The VMs of a standalone host have no cluster.
+                        .filter(cluster -> !(namesClusters && cluster.name().isEmpty()))
+                        .collect(toCollection(LinkedHashSet::new)),
+                source);
     }
 
     /**

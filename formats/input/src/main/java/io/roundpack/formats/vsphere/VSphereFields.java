@@ -51,7 +51,11 @@ final class VSphereFields {
     static final Field SWITCH = createText("switch");
     static final Field DATASTORE = createText("datastore");
 
-    /** The hosts that have the datastore, network or switch of the row. A sheet without this field lists parts of VMs. */
+    static final Field HA_ENABLED = createFlag("ha_enabled");
+    static final Field ADMISSION_CONTROL = createFlag("admission_control");
+    static final Field FAILOVER_LEVEL = createText("failover_level");
+
+    /** The hosts that have the datastore, network or switch of the row. */
     static final Field HOSTS = createText("hosts");
 
     static final List<Field> SHEET_FIELDS = List.of(
@@ -70,6 +74,9 @@ final class VSphereFields {
             NETWORK,
             SWITCH,
             DATASTORE,
+            HA_ENABLED,
+            ADMISSION_CONTROL,
+            FAILOVER_LEVEL,
             HOSTS);
 
     private VSphereFields() {}

@@ -99,6 +99,8 @@ public final class VSphereVms {
         }
     }
 
+    final AdmissionControl admissionControl = new AdmissionControl();
+
     private final Binding binding;
     private final Map<Integer, Needs> needsByRow = new LinkedHashMap<>();
 
@@ -125,6 +127,10 @@ public final class VSphereVms {
             for (Row row : sheet.table().getRows()) {
                 if (sheet.hasField(VSphereFields.HOSTS)) {
                     addHosts(sheet, row);
+                    continue;
+                }
+                if (sheet.hasField(VSphereFields.ADMISSION_CONTROL)) {
+                    admissionControl.addCluster(sheet, row);
                     continue;
                 }
                 // Namesakes that no identifier tells apart each get the needs of all.
@@ -169,12 +175,11 @@ public final class VSphereVms {
 
     private static void addPart(Needs needs, DetailSheet sheet, Row row) {
         Binding parts = sheet.binding();
-        needs.reservedMegahertz =
-                needs.reservedMegahertz.max(parseReservation(sheet, row, VSphereFields.CPU_RESERVATION));
+        needs.reservedMegahertz = needs.reservedMegahertz.max(parseAmount(sheet, row, VSphereFields.CPU_RESERVATION));
         needs.reservedMebibytes = needs.reservedMebibytes.max(
                 DetailSheet.isTrue(parts, row, VSphereFields.MEMORY_LOCKED)
                         ? needs.mebibytes
-                        : parseReservation(sheet, row, VSphereFields.MEMORY_RESERVATION));
+                        : parseAmount(sheet, row, VSphereFields.MEMORY_RESERVATION));
         needs.addDatastore(sheet.getText(row, VSphereFields.PATH));
         for (Field kind : List.of(VSphereFields.NETWORK, VSphereFields.SWITCH)) {
             if (!sheet.getText(row, kind).isEmpty()) {
@@ -191,7 +196,8 @@ public final class VSphereVms {
                         && !needs.addDatastore(sheet.getText(row, VSphereFields.DRIVE_BACKING)));
     }
 
-    private static BigDecimal parseReservation(DetailSheet sheet, Row row, Field field) {
+    /** Returns 0 for an empty cell. */
+    static BigDecimal parseAmount(DetailSheet sheet, Row row, Field field) {
         Optional<Cell> cell =
                 sheet.binding().findColumn(field).map(column -> row.getCell(column.index(), column.header()));
         try {

@@ -317,6 +317,13 @@ sheets:
     ObjectID: id
     VI SDK Server: vcenter
     Connected: pinned
+  vCluster:
+    Name: name
+    VI SDK Server: vcenter
+    HA enabled: ha_enabled
+    vClusterEnabled: ha_enabled
+    AdmissionControlEnabled: admission_control
+    Failover Level: failover_level
   vDatastore:
     Name: datastore
     Hosts: hosts
@@ -331,7 +338,7 @@ sheets:
     Host members: hosts
 
 ignored_sheets:
-  [vPartition, vSnapshot, vTools, vSource, vRP, vCluster, vHBA, vNIC, vSwitch, dvPort, vSC_VMK, vSC+VMK, vMultiPath, vLicense, vFileInfo,
+  [vPartition, vSnapshot, vTools, vSource, vRP, vHBA, vNIC, vSwitch, dvPort, vSC_VMK, vSC+VMK, vMultiPath, vLicense, vFileInfo,
    vHealth, vMetaData]
 
 resources:

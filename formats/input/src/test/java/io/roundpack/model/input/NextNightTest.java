@@ -11,6 +11,8 @@ import io.roundpack.model.InputOptions;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Workload;
 import io.roundpack.model.WorkloadFixture;
+import io.roundpack.model.schema.ClusterPolicy;
+import io.roundpack.model.schema.InputSchema;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -145,6 +147,22 @@ class NextNightTest {
 
         assertThatThrownBy(() -> fixture.readFleet("name,cpu,current_host / a,6,h1 / b,6,new-1", options))
                 .hasMessageContainingAll("\"new-2\"", "may not exist");
+    }
+
+    @Test
+    void addedSpareOfAClusterPolicyNeedsNoEdit() throws IOException {
+        InputSchema schema = InputSchema.EMPTY.toBuilder()
+                .setClusterPolicy("A", new ClusterPolicy(Map.of(), Map.of(), null, 1, null, null))
+                .build();
+        InputOptions options = fixture.createOptions(
+                "name,cluster,plan_action / h1,A,keep / new-1,A,add / new-2,A,add",
+                "cpu=8",
+                reading -> reading.setSchema(schema));
+
+        assertThat(fixture.readFleet("name,cpu,current_host / a,6,h1 / b,6,new-1", options)
+                        .get(0)
+                        .getInventory())
+                .hasSize(3);
     }
 
     @Test

@@ -12,6 +12,8 @@ import io.roundpack.model.UnplannedVm;
 import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
 import io.roundpack.model.WorkloadFixture;
+import io.roundpack.model.schema.ClusterPolicy;
+import io.roundpack.model.schema.InputSchema;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -99,6 +101,68 @@ class RvToolsTest {
         assertThat(HostsFixture.describeHosts(workload)).isEqualTo("h1 8 cores 16384 MiB, h3 16 cores 32768 MiB");
         assertThat(describeRules(workload)).isEqualTo("* *");
         assertThat(workload.getUnplannedVms()).extracting(UnplannedVm::name).containsExactly("c");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            A;True;True;1;v1   | 0 | 0 | --tolerate-failures 1 or --spare-hosts 1
+            A;TRUE;true;;      | 0 | 0 | --tolerate-failures 1 or --spare-hosts 1
+            A;True;True;2;v1   | 1 | 0 | Pass --spare-hosts 2
+            A;True;True;x;v1   | 1 | 0 | Failover Level
+            A;True;Maybe;1;v1  | 1 | 0 | unknown value
+            A;True;True;1;v1   | 1 | 0 |
+            A;True;True;1;v1   | 0 | 1 |
+            A;True;True;2;v1   | 1 | 1 |
+            A;False;True;1;v1  | 0 | 0 |
+            A;True;False;1;v1  | 0 | 0 |
+            A;True;True;1;v2   | 0 | 0 |
+            B;True;True;1;v1   | 0 | 0 |
+            """)
+    void clusterWithAdmissionControlNeedsARuleThatKeepsItsFailoverCapacity(
+            String clusterRow, int toleratedFailureCount, int spareHostCount, @Nullable String expectedError)
+            throws IOException {
+        for (String header : List.of(
+                "Name;HA enabled;AdmissionControlEnabled;Failover Level;VI SDK Server",
+                "vClusterName;vClusterEnabled;vClusterAdmissionControlEnabled;vClusterFailoverLevel;vClusterVISDKServer")) {
+            Path export = writeExport("VI SDK Server / v1 / v1 / v1", null, "vCluster: " + header + " / " + clusterRow);
+            InputOptions options =
+                    OPTIONS.withToleratedFailures(toleratedFailureCount).withSpareHosts(spareHostCount);
+
+            if (expectedError == null) {
+                assertThat(WorkloadReader.readWorkload(export, options).getVms())
+                        .hasSize(3);
+            } else {
+                assertThatThrownBy(() -> WorkloadReader.readWorkload(export, options))
+                        .hasMessageContaining("vCluster")
+                        .hasMessageContaining(
+                                header.startsWith("v") ? expectedError.replace("r L", "rL") : expectedError);
+            }
+        }
+    }
+
+    @Test
+    void admissionControlRefusesOnlyItsClusterUnlessThePolicyOfThatDecides() throws IOException {
+        Path export = WorkbookFixture.writeWorkbook(
+                directory,
+                ImmutableMap.of(
+                        "vInfo", "VM;CPUs;Memory;Cluster;Host\na;6;4096;A;h1\nb;4;8192;B;h2\nc;1;1024;;h3",
+                        "vHost", "Host;Cluster;# Cores;# Memory\nh1;A;8;16384\nh2;B;8;16384\nh3;;8;16384",
+                        "vCluster", "Name;HA enabled;AdmissionControlEnabled\nA;True;True\nB;True;True"));
+        InputSchema schema = InputSchema.EMPTY.toBuilder()
+                .setClusterPolicy("B", new ClusterPolicy(Map.of(), Map.of(), null, null, 0, null))
+                .build();
+
+        List<Workload> workloads = WorkloadReader.readFleet(
+                export,
+                OPTIONS.withReading(new ReadOptions.Builder()
+                        .setRvtools(true)
+                        .setSchema(schema)
+                        .build()));
+
+        assertThat(workloads).hasSize(2);
+        assertThat(workloads.get(0).getSource().listRefusedClusters())
+                .singleElement()
+                .satisfies(cluster -> assertThat(cluster.error()).contains("cluster \"A\""));
     }
 
     @Test

@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Stopped VMs constrain the search, and their relocations are moves. Slashes separate rows. */
 class StoppedVmRunTest extends CommandTestBase {
@@ -158,14 +159,17 @@ class StoppedVmRunTest extends CommandTestBase {
         assertThat(readFile("unplanned.csv")).contains("render,stopped,h1,stay,");
     }
 
-    @Test
-    void runningPartnerOfAStoppedVmThatStaysKeepsItsRestart() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"--tolerate-failures=1", "--schema=schema.yaml"})
+    void runningPartnerOfAStoppedVmThatStaysKeepsItsRestart(String option) throws IOException {
+        Files.writeString(harness.resolvePath("schema.yaml"), "clusters: {a: {tolerate_failures: 1}}");
+
         JsonNode result = solveTables(
                 0,
-                "name,cpu,current_host,state,affinity_group,spread_group/db1,6,h1,running,,db/db2,6,h2,running,,db"
-                        + "/standby,2,h3,stopped,shop,db/app,12,h3,running,shop,",
-                "name,cpu,failure_domain/h1,16,r1/h2,16,r2/h3,16,r2/h4,16,r2",
-                "--tolerate-failures=1");
+                "name,cpu,current_host,state,affinity_group,spread_group,cluster/db1,6,h1,running,,db,a"
+                        + "/db2,6,h2,running,,db,a/standby,2,h3,stopped,shop,db,a/app,12,h3,running,shop,,a",
+                "name,cpu,failure_domain,cluster/h1,16,r1,a/h2,16,r2,a/h3,16,r2,a/h4,16,r2,a",
+                option);
 
         assertThat(result.get("exempt_vms").intValue()).isZero();
     }

@@ -30,9 +30,7 @@ class RvToolsMissingRuleTest {
         assertThat(planOnOneHost(writeExport("A,False,False,0")).getHostCount()).isOne();
     }
 
-    /** The sheet vCluster states this rule, but is not read. */
     @Test
-    @ExpectedFailure("the plan breaks the rule")
     void planKeepsTheFailoverCapacityOfHa() throws IOException {
         assertPlanIsRefused(writeExport("A,True,True,1"));
     }
