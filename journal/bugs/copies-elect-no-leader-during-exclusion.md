@@ -8,15 +8,17 @@ Once, `RestoredCopyTest.copyErasesNoCommitWhileTheThirdMasterIsExcluded` waited 
 
 ## Cause
 
-Unknown. Two guesses concern [the rules for replaced masters](../replaced-masters.md), which make such masters wait:
+That run left no status of the masters. Reading gave two races in [the rules for replaced masters](../replaced-masters.md), and each gives this symptom when a test forces it. Which one it was is unknown.
 
-- A directory was copied before it had been confirmed, so its copy counts as new. None was unconfirmed at that point in 147 runs.
-- `BoundsFinder` reads the probes again when it records a directory's witnesses. A probe that fails in between would drop the witness, which a restart then needs.
+- A copy took its bounds, and only then stored its witnesses, from a second reading of the probes. It could vote meanwhile, so that the other copy confirmed its directory. After a stop or a failed probe in between,
+  it was a single copy without witnesses, and waited for the excluded master.
+- A follower confirms a new directory only once a probe has found a confirmed one. A copy from before that named no original, so it counted as a new directory, and neither master started.
 
 ## Fix
 
-None. The test is unchanged.
+The witnesses are the replies that give the bounds, and are stored before the bounds take effect. A copy of an unconfirmed directory takes its original's id from the stored witnesses.
+A new directory or a copy thus joins one `fsync` later. The waits of the tests now report the status of each master when they time out.
 
 ## Tests
 
-That test, rarely.
+`RestoredCopyTest.copyTakesNoPartBeforeItHasStoredItsWitnesses` and `copyOfAnUnconfirmedDirectoryStartsBesideAnotherCopy`.

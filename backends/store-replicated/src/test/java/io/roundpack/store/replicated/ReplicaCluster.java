@@ -2,10 +2,13 @@ package io.roundpack.store.replicated;
 
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.grpc.BindableService;
 import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
@@ -57,6 +60,7 @@ import java.util.stream.IntStream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.awaitility.core.ConditionTimeoutException;
 
 /**
  * Replicas in one process that talk over loopback. Each direction between two masters has its own port, so that a test
@@ -461,6 +465,28 @@ public final class ReplicaCluster implements AutoCloseable {
         List<HostAndPort> callLeader(MemberAdminClient client) throws IOException;
     }
 
+    /** A call that may be repeated on the next leader. */
+    @FunctionalInterface
+    public interface LeaderCall<T> {
+        T callLeader(RunCatalog catalog) throws IOException;
+    }
+
+    /** Repeats {@code call} after a lost leadership, as clients and drivers do. A pause of this process can end any term. */
+    @CanIgnoreReturnValue
+    public <T> T callLeader(LeaderCall<T> call) throws IOException {
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        while (true) {
+            try {
+                return call.callLeader(findCatalog(waitForLeader())
+                        .orElseThrow(() -> new NotLeaderException("The master has stopped")));
+            } catch (NotLeaderException e) {
+                if (stopwatch.elapsed().compareTo(TIMEOUT) > 0) {
+                    throw e;
+                }
+            }
+        }
+    }
+
     /** Follows the leader, as the commands do. */
     private void changeMembers(MemberChange change) throws IOException {
         while (true) {
@@ -500,22 +526,19 @@ public final class ReplicaCluster implements AutoCloseable {
 
     /** Returns the index of a master that was told that it leads, and that a majority confirms. */
     public int waitForLeader() {
-        return await().atMost(TIMEOUT)
-                .pollInterval(Duration.ofMillis(10))
-                .until(this::findConfirmedLeader, Optional::isPresent)
-                .orElseThrow();
+        return waitForResult(this::findConfirmedLeader, Optional::isPresent).orElseThrow();
     }
 
     /** Waits until both other masters report that the quorum excludes {@code index}. */
     public void waitForExclusion(int index) {
-        waitUntil(() -> IntStream.range(0, initialMasterCount)
+        waitForStatuses(() -> IntStream.range(0, initialMasterCount)
                 .filter(other -> other != index)
                 .allMatch(other -> getStatus(other).problem().contains("The quorum excludes")));
     }
 
     /** Waits until every running master has caught up, and returns the leader's index. */
     public int waitForRecovery() {
-        waitUntil(() -> replicas.values().stream()
+        waitForStatuses(() -> replicas.values().stream()
                 .allMatch(replica -> replica.getStatus().problem().isEmpty()));
         return waitForLeader();
     }
@@ -524,6 +547,20 @@ public final class ReplicaCluster implements AutoCloseable {
     public void close() throws IOException {
         stopAll();
         servers.values().forEach(Server::shutdownNow);
+    }
+
+    /** Like {@link #waitUntil}, but a timeout reports the status of each running master. */
+    public void waitForStatuses(Callable<Boolean> condition) {
+        var unused = waitForResult(condition, Boolean::booleanValue);
+    }
+
+    private <T> T waitForResult(Callable<T> supplier, Predicate<T> isExpected) {
+        try {
+            return await().atMost(TIMEOUT).pollInterval(Duration.ofMillis(10)).until(supplier, isExpected);
+        } catch (ConditionTimeoutException e) {
+            throw new AssertionError(
+                    "Timed out with these masters: " + Maps.transformValues(replicas, Replica::getStatus), e);
+        }
     }
 
     private Optional<Integer> findConfirmedLeader() {

@@ -1,6 +1,7 @@
 package io.roundpack.store.replicated;
 
 import static io.roundpack.store.RunStoreContract.createBlob;
+import static io.roundpack.store.RunStoreContract.createCommit;
 import static io.roundpack.store.RunStoreContract.writeRound;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -39,6 +40,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.RaftPeer;
@@ -80,7 +82,8 @@ public abstract class ReplicaFixture {
     /** Like {@link #startCluster}, for a {@link #cluster} that the test has created. */
     public int startMasters() throws IOException {
         cluster.startAll(StartMode.CREATE);
-        cluster.getCatalog(cluster.waitForRecovery()).createRun(RUN_ID, ByteString.EMPTY, List.of(), TIME_LIMIT);
+        cluster.waitForRecovery();
+        createRun(RUN_ID);
         commitRounds(1);
         return cluster.waitForLeader();
     }
@@ -91,24 +94,57 @@ public abstract class ReplicaFixture {
     }
 
     public RunStore openLeaderStore() throws IOException {
-        return cluster.getCatalog(cluster.waitForLeader()).openStore(RUN_ID);
+        return cluster.callLeader(catalog -> catalog.openStore(RUN_ID));
     }
 
+    public void createRun(String runId, Blob... attachments) throws IOException {
+        cluster.callLeader(catalog -> catalog.createRun(runId, ByteString.EMPTY, List.of(attachments), TIME_LIMIT));
+    }
+
+    /** Continues on the next leader with a new epoch, as a driver does. */
     public void commitRounds(int roundCount) throws IOException {
-        RunStore store = openLeaderStore();
-        long epoch = store.acquireEpoch();
-        for (int count = 0; count < roundCount; count++) {
+        int endRound = acknowledgedCommits.size() + roundCount;
+        AtomicBoolean isRetry = new AtomicBoolean();
+        cluster.callLeader(catalog -> {
+            RunStore store = catalog.openStore(RUN_ID);
+            long epoch = store.acquireEpoch();
             int round = acknowledgedCommits.size();
-            acknowledgedCommits.add(writeRound(store, epoch, round, createBlob("frontier " + round)));
+            // The failed call may have taken effect. Its content is checked like that of any other.
+            if (isRetry.getAndSet(true) && store.countCommits() == round + 1) {
+                acknowledgedCommits.add(createCommit(round, createFrontier(round)));
+            }
+            writeRounds(store, epoch, endRound);
+            return epoch;
+        });
+    }
+
+    /** Fails if the leader loses its leadership. */
+    public void commitRoundsInOneTerm(int roundCount) throws IOException {
+        RunStore store = openLeaderStore();
+        writeRounds(store, store.acquireEpoch(), acknowledgedCommits.size() + roundCount);
+    }
+
+    private void writeRounds(RunStore store, long epoch, int endRound) throws IOException {
+        for (int round = acknowledgedCommits.size(); round < endRound; round++) {
+            acknowledgedCommits.add(writeRound(store, epoch, round, createFrontier(round)));
         }
+    }
+
+    private static Blob createFrontier(int round) {
+        return createBlob("frontier " + round);
     }
 
     public void assertNoCommitIsLost() throws IOException {
-        RunStore store = openLeaderStore();
-        assertThat(store.listCommits(0)).isEqualTo(acknowledgedCommits);
-        for (Commit commit : acknowledgedCommits) {
-            assertThat(store.readBlobs(commit.blobIds())).extracting(Blob::id).isEqualTo(commit.blobIds());
-        }
+        cluster.callLeader(catalog -> {
+            RunStore store = catalog.openStore(RUN_ID);
+            assertThat(store.listCommits(0)).isEqualTo(acknowledgedCommits);
+            for (Commit commit : acknowledgedCommits) {
+                assertThat(store.readBlobs(commit.blobIds()))
+                        .extracting(Blob::id)
+                        .isEqualTo(commit.blobIds());
+            }
+            return store;
+        });
     }
 
     /** Waits until the master has the two packs of each acknowledged commit and no other. */
@@ -155,7 +191,7 @@ public abstract class ReplicaFixture {
     }
 
     public void waitForProblem(int index, String expectedText) {
-        ReplicaCluster.waitUntil(() -> cluster.getStatus(index).problem().contains(expectedText));
+        cluster.waitForStatuses(() -> cluster.getStatus(index).problem().contains(expectedText));
     }
 
     public void waitForOneId() {

@@ -55,11 +55,22 @@ public final class MemberBinding {
         fileIdentity = attributes.get("ino") + " " + attributes.get("ctime");
         Optional<StoredMember> storedMember = directory.isEmpty() ? Optional.empty() : readMember(directory.getRoot());
         member = storedMember.isPresent()
-                ? storedMember.get()
+                ? recordUnconfirmedOriginal(storedMember.get())
                 : describeUnboundDirectory(directory).build();
         isStored = storedMember.isPresent();
         storedListVersion = member.getMemberList().getVersion();
         mayBeCopy = isStored ? isUnconfirmed() && !member.getMemberId().isEmpty() : !directory.isEmpty();
+    }
+
+    /** A new directory that has taken its bounds has its id only among the witnesses, which the copy is about to replace. */
+    private StoredMember recordUnconfirmedOriginal(StoredMember stored) {
+        return stored.getFileIdentity().isEmpty()
+                        && stored.getWitnessDirectoryIdsCount() > 0
+                        && !stored.getWitnessDirectoryIds(0).equals(fileIdentity)
+                ? stored.toBuilder()
+                        .setPreviousFileIdentity(stored.getWitnessDirectoryIds(0))
+                        .build()
+                : stored;
     }
 
     /** Returns empty before the first start of the directory, and after its removal from the cluster. */
@@ -191,7 +202,9 @@ public final class MemberBinding {
         if (forkTerm.isPresent()) {
             confirmedMember
                     .setPreviousFileIdentity(
-                            isUnconfirmed() ? member.getFileIdentity() : member.getPreviousFileIdentity())
+                            isUnconfirmed() && !member.getFileIdentity().isEmpty()
+                                    ? member.getFileIdentity()
+                                    : member.getPreviousFileIdentity())
                     .setFileIdentity(fileIdentity)
                     .setForkTerm(Math.max(member.getForkTerm(), forkTerm.getAsLong()))
                     .clearSourceId()
@@ -217,7 +230,7 @@ public final class MemberBinding {
         storeMember();
     }
 
-    /** Lets an unconfirmed directory restart with the senders of {@code replies}, from which it has just taken its bounds. */
+    /** Lets an unconfirmed directory restart with the senders of {@code replies}, from which it is taking its bounds. */
     public synchronized void recordWitnesses(List<ProbeReply> replies) {
         if (isUnconfirmed()) {
             StoredMember.Builder changedMember =

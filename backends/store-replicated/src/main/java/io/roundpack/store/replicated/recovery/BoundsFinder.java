@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Derives the bounds and the fence term of a {@link RecoveryGuard} from the probes since the start of its node. */
@@ -45,14 +46,6 @@ public final class BoundsFinder {
      * @param knownBounds take effect once one peer has compared its history with that of this node
      */
     public void observePeers(MemberBinding binding, Optional<RecoveryGuard.Bounds> knownBounds) {
-        boolean hadBounds = guard.findTermBound().isPresent();
-        findBounds(binding, knownBounds);
-        if (!hadBounds && guard.findTermBound().isPresent()) {
-            binding.recordWitnesses(listRepliesSinceStart());
-        }
-    }
-
-    private void findBounds(MemberBinding binding, Optional<RecoveryGuard.Bounds> knownBounds) {
         MemberView view = members.get();
         List<Peer> peers = view.peers();
         guard.observeResponsivePeers(peers.stream()
@@ -65,8 +58,15 @@ public final class BoundsFinder {
             // One of these probes may have brought the newer list.
             return;
         }
+        Consumer<RecoveryGuard.Bounds> applyBounds = bounds -> {
+            // Once this master takes part, a peer may confirm its directory, and a restart needs the witnesses.
+            if (guard.findTermBound().isEmpty()) {
+                binding.recordWitnesses(replies);
+            }
+            guard.lowerBounds(bounds);
+        };
         if (replies.stream().anyMatch(reply -> reply.getOrigin() == DirectoryOrigin.ORIGIN_VERIFIED)) {
-            knownBounds.ifPresent(guard::lowerBounds);
+            knownBounds.ifPresent(applyBounds);
         }
         ProbeReply.Builder ownReply =
                 ProbeReply.newBuilder().setMasterIndex(node.getMasterIndex()).setLog(node.describeLog());
@@ -89,7 +89,7 @@ public final class BoundsFinder {
         if (MasterExclusion.appliesTo(view)
                 && hasProbedAllPeers
                 && peers.stream().noneMatch(Peer::hasAddressConflict)) {
-            replies.forEach(reply -> observeExclusion(witnesses, reply, binding));
+            replies.forEach(reply -> findPairBounds(witnesses, reply, binding).ifPresent(applyBounds));
         }
         if (view.voterSets().stream().anyMatch(witnesses::hasSupersededMajority)) {
             guard.setProblem(SUPERSEDED_PROBLEM);
@@ -110,27 +110,32 @@ public final class BoundsFinder {
                     probes.stream().mapToLong(Peer.Probe::sentNanos).min().orElseThrow();
             probeRounds
                     .recordRound(logs, firstSentNanos, System.nanoTime())
-                    .ifPresent(previousLogs -> guard.observeLogs(logs, previousLogs));
+                    .flatMap(previousLogs -> guard.deriveBounds(logs, previousLogs))
+                    .ifPresent(applyBounds);
         } else if (logs.size() == quorum.masterCount()) {
-            guard.observeLogs(logs);
+            guard.deriveBounds(logs, List.of()).ifPresent(applyBounds);
         } else if (quorum.allowsPartialRecovery()) {
             partialRecovery
                     .findBounds(view.voterSets(), logByIndex, hasProbedAllPeers, System.nanoTime())
-                    .ifPresent(guard::lowerBounds);
+                    .ifPresent(applyBounds);
         }
     }
 
-    private void observeExclusion(Witnesses witnesses, ProbeReply reply, MemberBinding binding) {
+    /** Returns bounds if the sender of {@code reply} is the only other member of the newer log's configuration. */
+    private Optional<RecoveryGuard.Bounds> findPairBounds(
+            Witnesses witnesses, ProbeReply reply, MemberBinding binding) {
         LogState ownLog = witnesses.getOwnLog();
         LogState newestLog = RecoveryGuard.isNewer(ownLog, reply.getLog()) ? ownLog : reply.getLog();
         if (!MasterExclusion.holdsOnly(newestLog, node.getMasterIndex(), reply.getMasterIndex())) {
-            return;
+            return Optional.empty();
         }
         if (witnesses.isCurrentPair(reply, binding)) {
-            guard.observeOnlyOtherMember(reply.getLog(), ownLog);
-        } else if (witnesses.getLogByIndex().size() == 2) {
+            return Optional.of(RecoveryGuard.computeBounds(List.of(reply.getLog(), ownLog)));
+        }
+        if (witnesses.getLogByIndex().size() == 2) {
             guard.setProblem(EXCLUDED_PROBLEM);
         }
+        return Optional.empty();
     }
 
     /** Adopts the highest fence term that this master or a peer needs. It is stored first, so that it outlasts a restart. */

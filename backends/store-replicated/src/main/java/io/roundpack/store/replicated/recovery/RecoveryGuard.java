@@ -90,13 +90,13 @@ public final class RecoveryGuard {
         return finalBounds;
     }
 
-    /** Takes the states of all masters, each observed after this master started. */
-    public void observeLogs(List<LogState> logs) {
-        observeLogs(logs, List.of());
-    }
-
-    /** @param previousLogs earlier such states, which the bounds cover too */
-    synchronized void observeLogs(List<LogState> logs, List<LogState> previousLogs) {
+    /**
+     * Returns empty, and records the problem, if too many logs are empty.
+     *
+     * @param logs the states of all masters, each observed after this master started
+     * @param previousLogs earlier such states, which the bounds cover too
+     */
+    synchronized Optional<Bounds> deriveBounds(List<LogState> logs, List<LogState> previousLogs) {
         List<TermIndex> lastEntries =
                 logs.stream().map(RecoveryGuard::getLastEntry).toList();
         TermIndex newestEntry = Collections.max(lastEntries);
@@ -109,14 +109,10 @@ public final class RecoveryGuard {
                     "Most masters have empty data directories, so commits may be lost. Check their mounts. To continue"
                             + " without them, stop all masters and run `roundpack cluster restore` on a remaining directory";
         } else {
-            lowerBounds(computeBounds(
+            return Optional.of(computeBounds(
                     Stream.concat(logs.stream(), previousLogs.stream()).toList()));
         }
-    }
-
-    /** Takes the state of the only other member of the newer log's configuration, observed after this master started. */
-    synchronized void observeOnlyOtherMember(LogState peerLog, LogState ownLog) {
-        lowerBounds(computeBounds(List.of(peerLog, ownLog)));
+        return Optional.empty();
     }
 
     /** Sets the reason for which this master has no bounds. */
@@ -261,7 +257,7 @@ public final class RecoveryGuard {
     }
 
     /** Every observation gives valid bounds. Keeping the lowest stops the target from moving under load. */
-    synchronized void lowerBounds(Bounds observed) {
+    public synchronized void lowerBounds(Bounds observed) {
         bounds = bounds == null
                 ? observed
                 : new Bounds(

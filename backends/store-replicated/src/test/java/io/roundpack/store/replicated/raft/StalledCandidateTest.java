@@ -24,7 +24,7 @@ class StalledCandidateTest {
                 .build();
         LogState laggingLog = stalledLog.toBuilder().setLastEntryIndex(8).build();
         RecoveryGuard guard = new RecoveryGuard(() -> new Quorum(3), /* trustDisk= */ false);
-        guard.observeLogs(List.of(stalledLog, laggingLog, stalledLog));
+        guard.lowerBounds(RecoveryGuard.computeBounds(List.of(stalledLog, laggingLog, stalledLog)));
         guard.observeResponsivePeers(List.of(stalledLog, laggingLog));
         RequestVoteRequestProto request = RequestVoteRequestProto.newBuilder()
                 .setCandidateTerm(2)

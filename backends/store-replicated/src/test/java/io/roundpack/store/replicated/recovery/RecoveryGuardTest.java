@@ -104,7 +104,7 @@ class RecoveryGuardTest {
     @Test
     void votesBesideTwoLivePeersIfOneOfThemIsExcluded() {
         LogState member = LIVE_PEER.toBuilder().setExcludedIndex(2).build();
-        guard.observeOnlyOtherMember(member, createLog(2, TermIndex.valueOf(2, 7)));
+        guard.lowerBounds(RecoveryGuard.computeBounds(List.of(member, createLog(2, TermIndex.valueOf(2, 7)))));
         guard.observeResponsivePeers(List.of(member, LIVE_PEER));
 
         assertThat(allowsVote(5, NEWEST_ENTRY)).isFalse();
@@ -187,10 +187,13 @@ class RecoveryGuardTest {
     }
 
     private void observeLogs(TermIndex newestEntry) {
-        guard.observeLogs(List.of(
-                createLog(2, TermIndex.valueOf(2, 7)),
-                createLog(5, TermIndex.valueOf(3, 30)),
-                createLog(newestEntry.getTerm(), newestEntry)));
+        guard.deriveBounds(
+                        List.of(
+                                createLog(2, TermIndex.valueOf(2, 7)),
+                                createLog(5, TermIndex.valueOf(3, 30)),
+                                createLog(newestEntry.getTerm(), newestEntry)),
+                        List.of())
+                .ifPresent(guard::lowerBounds);
     }
 
     private static LogState createLog(long term, TermIndex lastEntry) {

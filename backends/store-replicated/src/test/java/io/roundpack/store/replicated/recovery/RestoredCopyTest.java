@@ -5,18 +5,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.roundpack.store.AtomicFiles;
+import io.roundpack.store.ChecksummedFiles;
+import io.roundpack.store.replicated.Replica;
 import io.roundpack.store.replicated.ReplicaCluster;
 import io.roundpack.store.replicated.ReplicaFixture;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
 import io.roundpack.store.replicated.ReplicaStatus;
-import io.roundpack.store.replicated.catalog.RunCatalog;
 import io.roundpack.store.replicated.catalog.RunInfo;
 import io.roundpack.store.replicated.disk.EntryFile;
 import io.roundpack.store.replicated.disk.LogStorage;
 import io.roundpack.store.replicated.disk.VoteFile;
+import io.roundpack.store.replicated.membership.MemberBinding;
 import io.roundpack.store.replicated.proto.ReplicationGrpc;
+import io.roundpack.store.replicated.proto.StoredMember;
 import io.roundpack.store.replicated.raft.RaftSettings;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -169,7 +174,8 @@ class RestoredCopyTest extends ReplicaFixture {
     void divergedMasterDoesNotCountAsAHolderOfPacks() throws Exception {
         commitWithoutMaster2();
         cluster.startAll(StartMode.JOIN);
-        cluster.getCatalog(cluster.waitForRecovery()).createRun("trial", ByteString.EMPTY, List.of(), TIME_LIMIT);
+        cluster.waitForRecovery();
+        createRun("trial");
         waitForAppliedEntries(2);
         cluster.isolateMaster(2);
         for (int index = 0; index < 2; index++) {
@@ -216,6 +222,55 @@ class RestoredCopyTest extends ReplicaFixture {
         assertNoCommitIsLost();
     }
 
+    /** A new directory is confirmed only once a probe has found a confirmed one, and the masters may stop before that. */
+    @Test
+    void copyOfAnUnconfirmedDirectoryStartsBesideAnotherCopy() throws IOException {
+        startCluster(3);
+        waitForConfirmedDirectory(1);
+        cluster.stopMaster(2);
+        cluster.waitForExclusion(2);
+        cluster.stopAll();
+        StoredMember member = MemberBinding.readMember(cluster.getDirectory(1)).orElseThrow();
+        StoredMember.Builder unconfirmedMember =
+                member.toBuilder().clearFileIdentity().addWitnessDirectoryIds(member.getFileIdentity());
+        member.getDirectoryByIndexMap()
+                .values()
+                .forEach(other -> unconfirmedMember.addWitnessDirectoryIds(other.getId()));
+        AtomicFiles.writeFile(
+                cluster.getDirectory(1).resolve(MemberBinding.MEMBER_FILE),
+                ChecksummedFiles.encodeMessage(unconfirmedMember.build()));
+        saveDirectories("moved");
+        installDirectories("moved");
+
+        joinMasters(0, 1);
+
+        commitRounds(1);
+        assertNoCommitIsLost();
+    }
+
+    /** If master 1 stopped in between, and master 0 had confirmed its directory, master 1 would wait for the excluded master. */
+    @Test
+    void copyTakesNoPartBeforeItHasStoredItsWitnesses() throws IOException, ReflectiveOperationException {
+        startCluster(3);
+        cluster.stopMaster(2);
+        cluster.waitForExclusion(2);
+        cluster.stopAll();
+        saveDirectories("moved");
+        installDirectories("moved");
+        joinMasters(1);
+        Field identityField = Replica.class.getDeclaredField("identity");
+        identityField.setAccessible(true);
+
+        // Each write of the file member holds this monitor.
+        synchronized (((ClusterIdentity) identityField.get(cluster.getReplica(1))).getBinding()) {
+            joinMasters(0);
+            waitForProblem(0, "Catching up");
+            assertNeverLeader(0, 1);
+        }
+
+        assertNoCommitIsLost();
+    }
+
     /** Saves the directories as "common" before that commit and as "original" after it, and installs copies of the first. */
     private void commitWithoutMaster2() throws IOException {
         startCluster(3);
@@ -243,7 +298,7 @@ class RestoredCopyTest extends ReplicaFixture {
         cluster.waitForRecovery();
         cluster.stopMaster(index);
         cluster.waitForExclusion(index);
-        cluster.getCatalog(cluster.waitForLeader()).createRun("trial", ByteString.EMPTY, List.of(), TIME_LIMIT);
+        createRun("trial");
         cluster.stopAll();
     }
 
@@ -267,9 +322,9 @@ class RestoredCopyTest extends ReplicaFixture {
         saveDirectories("original");
         for (int startIndex = 0; startIndex < 2 || readTerm(1, "committed") < minTerm; startIndex++) {
             joinMasters(indexes);
-            RunCatalog catalog = cluster.getCatalog(cluster.waitForLeader());
+
             for (int runIndex = 0; runIndex < runCount; runIndex++) {
-                catalog.createRun("trial " + startIndex + " " + runIndex, ByteString.EMPTY, List.of(), TIME_LIMIT);
+                createRun("trial " + startIndex + " " + runIndex);
             }
             waitForAppliedEntries(1);
             cluster.stopAll();
