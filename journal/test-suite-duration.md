@@ -29,6 +29,11 @@ of 1.4 of the limit, and only less work would gain more. The longest classes are
 
 The launcher now builds first, because the nights use it. `.ci/run` then deletes the classes, since the linters see only what is compiled.
 
+## The tests of the masters
+
+The replicated store's 466 tests took 9.3 minutes on the critical path: 3,400 s of mostly waiting, six at a time. They use 900 CPU seconds, so they now run one for each core, from 6 to 18.
+Eighteen at a time took 4.4 minutes on only four cores of a machine with a load of 120, and all passed. Shorter election timeouts would have made them more sensitive to load, and further JVMs would repeat the JIT's work.
+
 ## Two cores
 
 `run-tests` derives both counts from `nproc`, and two cores get one JVM with one thread. Under `taskset` with two cores of a machine whose load

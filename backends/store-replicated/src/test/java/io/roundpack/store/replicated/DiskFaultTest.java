@@ -137,8 +137,7 @@ class DiskFaultTest extends ReplicaFixture {
         cluster.startAll(StartMode.JOIN);
 
         waitForProblem(0, "Cannot read " + segment);
-        cluster.getCatalog(cluster.waitForLeader())
-                .createRun("other", ByteString.EMPTY, List.of(createBlob("input")), TIME_LIMIT);
+        createRun("other", createBlob("input"));
         assertThat(segment).exists();
     }
 
@@ -167,7 +166,7 @@ class DiskFaultTest extends ReplicaFixture {
         Files.move(segmentDirectory, root.resolve("moved"));
         Files.createFile(segmentDirectory);
 
-        assertThatThrownBy(() -> commitRounds(1)).hasMessageContaining(segmentDirectory.toString());
+        assertThatThrownBy(() -> commitRoundsInOneTerm(1)).hasMessageContaining(segmentDirectory.toString());
         commitRounds(1);
 
         assertThat(cluster.waitForLeader()).isNotEqualTo(leader);
@@ -259,14 +258,14 @@ class DiskFaultTest extends ReplicaFixture {
             cluster.restartWithFullDisk(index);
             ReplicaCluster.waitUntil(() -> cluster.getStatus(index).role() != ReplicaStatus.Role.RECOVERING);
         }
-        RunCatalog catalog = cluster.getCatalog(cluster.waitForLeader());
-
-        await().untilAsserted(() -> assertThatThrownBy(() -> commitRounds(1))
-                .isInstanceOf(DiskFullException.class)
-                .hasMessageContainingAll(
-                        cluster.getDirectory((leader + 1) % 3) + " is full",
-                        cluster.getDirectory((leader + 2) % 3) + " is full"));
-        assertThat(catalog.deleteRun(RUN_ID)).isTrue();
+        await().atMost(Duration.ofMinutes(1))
+                .untilAsserted(() -> assertThatThrownBy(() -> commitRounds(1))
+                        .isInstanceOf(DiskFullException.class)
+                        .hasMessageContainingAll(
+                                cluster.getDirectory((leader + 1) % 3) + " is full",
+                                cluster.getDirectory((leader + 2) % 3) + " is full"));
+        assertThat(cluster.getCatalog(cluster.waitForLeader()).deleteRun(RUN_ID))
+                .isTrue();
     }
 
     @Test
@@ -294,15 +293,18 @@ class DiskFaultTest extends ReplicaFixture {
     @Test
     void logAndUnnamedBlobsAndDeletedRunsAreCollected() throws IOException {
         int leader = startCluster(3);
-        RunStore store = openLeaderStore();
-        store.putBlobs(store.acquireEpoch(), List.of(createBlob("never committed")));
+        cluster.callLeader(catalog -> {
+            RunStore store = catalog.openStore(RUN_ID);
+            store.putBlobs(store.acquireEpoch(), List.of(createBlob("never committed")));
+            return store;
+        });
 
         commitRounds(10 * SNAPSHOT_INTERVAL);
 
         for (int index = 0; index < 3; index++) {
             waitForPacks(index);
         }
-        cluster.getCatalog(leader).deleteRun(RUN_ID);
+        cluster.callLeader(catalog -> catalog.deleteRun(RUN_ID));
         ReplicaCluster.waitUntil(() -> IntStream.range(0, 3)
                 .allMatch(index ->
                         cluster.getDirectory(index).resolve("packs").toFile().list().length == 0));

@@ -65,7 +65,7 @@ class FiveMasterTest extends ReplicaFixture {
         startFiveMasters();
         followers.subList(1, 4).forEach(index -> cluster.failCalls(index, ReplicationGrpc.getPutPacksMethod()));
         FutureTask<Boolean> commit = new FutureTask<>(() -> {
-            commitRounds(1);
+            commitRoundsInOneTerm(1);
             return true;
         });
         new Thread(commit).start();

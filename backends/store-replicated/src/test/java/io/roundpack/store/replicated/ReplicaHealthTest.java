@@ -159,7 +159,7 @@ class ReplicaHealthTest extends ReplicaFixture {
 
         int leader = cluster.waitForLeader();
 
-        cluster.getCatalog(leader).createRun("other", ByteString.EMPTY, List.of(createBlob("input")), TIME_LIMIT);
+        createRun("other", createBlob("input"));
         assertThat(cluster.getStatus(leader).problem()).contains("Missing or damaged packs: 2");
         cluster.startMaster(2, StartMode.JOIN);
         cluster.waitForRecovery();

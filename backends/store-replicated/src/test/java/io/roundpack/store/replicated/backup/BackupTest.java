@@ -45,24 +45,26 @@ class BackupTest extends ReplicaFixture {
     void restoredClusterHasTheCommitsAndANewId(int masterCount, int newMasterCount) throws IOException {
         startCluster(masterCount);
         commitRounds(2 * SNAPSHOT_INTERVAL);
-        RunCatalog catalog = cluster.getCatalog(cluster.waitForLeader());
-        catalog.createRun("closed", ByteString.copyFromUtf8("metadata"), List.of(createBlob("input")), TIME_LIMIT);
-        catalog.closeRun("closed", "cancelled");
-        catalog.createRun("deleted", ByteString.EMPTY, List.of(), TIME_LIMIT);
-        catalog.deleteRun("deleted");
+        cluster.callLeader(leader -> {
+            leader.createRun("closed", ByteString.copyFromUtf8("metadata"), List.of(createBlob("input")), TIME_LIMIT);
+            return leader.closeRun("closed", "cancelled");
+        });
+        createRun("deleted");
+        cluster.callLeader(leader -> leader.deleteRun("deleted"));
         ReplicaCluster.waitUntil(() -> Files.exists(getIdFile(0)));
         byte[] originalId = Files.readAllBytes(getIdFile(0));
 
         BackupReport report = cluster.downloadBackup(cluster.waitForLeader(), getBackupFile());
-        catalog.createRun("later", ByteString.EMPTY, List.of(), TIME_LIMIT);
+        createRun("later");
         restoreCluster(getBackupFile(), newMasterCount, /* allowsGaps= */ false);
 
         assertThat(report).isEqualTo(new BackupReport(2, acknowledgedCommits.size(), masterCount, List.of()));
         assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(getBackupFile())))
                 .isEqualTo("rw-------");
-        catalog = cluster.getCatalog(cluster.waitForRecovery());
+        cluster.waitForRecovery();
         assertNoCommitIsLost();
-        catalog.createRun("new", ByteString.EMPTY, List.of(), TIME_LIMIT);
+        createRun("new");
+        RunCatalog catalog = cluster.getCatalog(cluster.waitForLeader());
         assertThat(catalog.listRuns(0, Integer.MAX_VALUE).runs())
                 .extracting(
                         RunInfo::runId, RunInfo::isOpen, run -> run.metadata().toStringUtf8())
@@ -82,21 +84,24 @@ class BackupTest extends ReplicaFixture {
 
     @Test
     void backupsBesideCommitsAndDeletionsAreComplete() throws Exception {
-        int leader = startCluster(3);
-        RunCatalog catalog = cluster.getCatalog(leader);
+        startCluster(3);
         FutureTask<Boolean> load = new FutureTask<>(() -> {
             for (int index = 0; index < 40; index++) {
-                catalog.createRun("run " + index, ByteString.EMPTY, List.of(createBlob("input " + index)), TIME_LIMIT);
+                createRun("run " + index, createBlob("input " + index));
                 commitRounds(1);
-                catalog.deleteRun("run " + (index - 1));
+                String previousId = "run " + (index - 1);
+                cluster.callLeader(catalog -> catalog.deleteRun(previousId));
             }
             return true;
         });
         new Thread(load).start();
 
         for (int index = 0; !load.isDone(); index++) {
-            int commitCount = catalog.findRun(RUN_ID).orElseThrow().commitCount();
-            BackupReport report = cluster.downloadBackup(leader, root.resolve(index + ".backup"));
+            int commitCount = cluster.callLeader(catalog -> catalog.findRun(RUN_ID))
+                    .orElseThrow()
+                    .commitCount();
+            Path file = root.resolve(index + ".backup");
+            BackupReport report = cluster.callLeader(unused -> cluster.downloadBackup(cluster.waitForLeader(), file));
 
             assertThat(report.gaps()).isEmpty();
             assertThat(report.roundCount()).isGreaterThanOrEqualTo(commitCount);
@@ -194,15 +199,15 @@ class BackupTest extends ReplicaFixture {
             cluster.setClockOffset(index, areSetBackLater ? Duration.ZERO : offset);
         }
         cluster.startAll(StartMode.CREATE);
-        RunCatalog catalog = cluster.getCatalog(cluster.waitForRecovery());
-        catalog.createRun("closed", ByteString.EMPTY, List.of(), TIME_LIMIT);
-        catalog.closeRun("closed", "optimal");
+        cluster.waitForRecovery();
+        createRun("closed");
+        cluster.callLeader(catalog -> catalog.closeRun("closed", "optimal"));
         for (int index = 0; index < 3; index++) {
             cluster.setClockOffset(index, offset);
         }
         ReplicaCluster.waitUntil(() -> {
             Files.deleteIfExists(getBackupFile());
-            var unused = cluster.downloadBackup(cluster.waitForLeader(), getBackupFile());
+            cluster.callLeader(unused -> cluster.downloadBackup(cluster.waitForLeader(), getBackupFile()));
             BackupContent content = new BackupContent();
             new BackupFileReader(getBackupFile(), run -> true, content::addGap).readRecords(content::addRecord);
             return !areSetBackLater

@@ -5,14 +5,12 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
-import com.google.protobuf.ByteString;
 import io.roundpack.store.replicated.ReplicaCluster;
 import io.roundpack.store.replicated.ReplicaFixture;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
 import io.roundpack.store.replicated.catalog.RunCatalog;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -206,9 +204,8 @@ class ClockFaultTest extends ReplicaFixture {
     }
 
     private void createClosedRun() throws IOException {
-        RunCatalog catalog = cluster.getCatalog(cluster.waitForLeader());
-        catalog.createRun(CLOSED_RUN_ID, ByteString.EMPTY, List.of(), TIME_LIMIT);
-        catalog.closeRun(CLOSED_RUN_ID, "finished");
+        createRun(CLOSED_RUN_ID);
+        cluster.callLeader(catalog -> catalog.closeRun(CLOSED_RUN_ID, "finished"));
     }
 
     private void restartWithoutMaster0(Duration firstOffset, Duration secondOffset) throws IOException {

@@ -66,8 +66,7 @@ class DeadlineTest extends ReplicaFixture {
     }
 
     private Duration readRemainingTime() throws IOException {
-        return cluster.getCatalog(cluster.waitForLeader())
-                .findRun(RUN_ID)
+        return cluster.callLeader(catalog -> catalog.findRun(RUN_ID))
                 .orElseThrow()
                 .remainingTime();
     }

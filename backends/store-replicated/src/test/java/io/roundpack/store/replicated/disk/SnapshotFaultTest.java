@@ -186,8 +186,9 @@ class SnapshotFaultTest extends ReplicaFixture {
         cluster.stopMaster(follower);
         cluster.waitForExclusion(follower);
         for (int index = 0; index < 16; index++) {
-            cluster.getCatalog(cluster.waitForLeader())
-                    .createRun("large-" + index, ByteString.copyFrom(new byte[64 << 10]), List.of(), TIME_LIMIT);
+            String runId = "large-" + index;
+            cluster.callLeader(catalog ->
+                    catalog.createRun(runId, ByteString.copyFrom(new byte[64 << 10]), List.of(), TIME_LIMIT));
         }
         long appliedIndex = cluster.getStatus(cluster.waitForLeader()).appliedIndex();
         commitUntilPurged((follower + 1) % 3, appliedIndex);

@@ -10,7 +10,6 @@ import io.roundpack.store.replicated.ReplicaFixture;
 import io.roundpack.store.replicated.ReplicaOptions;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
 import io.roundpack.store.replicated.ReplicaStatus;
-import io.roundpack.store.replicated.catalog.RunCatalog;
 import io.roundpack.store.replicated.proto.ReplicationGrpc;
 import io.roundpack.store.replicated.raft.RaftSettings;
 import java.io.IOException;
@@ -113,10 +112,9 @@ class ReadmissionTest extends ReplicaFixture {
         int returning = (startCluster(3) + 1) % 3;
         cluster.stopMaster(returning);
         cluster.waitForExclusion(returning);
-        RunCatalog catalog = cluster.getCatalog(cluster.waitForLeader());
         Blob input = Blob.of(ByteString.copyFrom(new byte[packBytes]));
         for (int count = 0; count < 6; count++) {
-            catalog.createRun("large " + count, ByteString.EMPTY, List.of(input), TIME_LIMIT);
+            createRun("large " + count, input);
         }
         int leader = cluster.waitForLeader();
         ReplicaCluster.waitUntilFilesMatch(() ->

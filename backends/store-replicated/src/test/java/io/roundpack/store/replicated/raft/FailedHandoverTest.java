@@ -33,7 +33,7 @@ class FailedHandoverTest extends ReplicaFixture {
 
         executorField.set(division, executor);
         FutureTask<Boolean> commit = new FutureTask<>(() -> {
-            commitRounds(1);
+            commitRoundsInOneTerm(1);
             return true;
         });
         new Thread(commit).start();

@@ -2,7 +2,6 @@ package io.roundpack.store.replicated.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import io.roundpack.store.replicated.ReplicaCluster;
 import io.roundpack.store.replicated.ReplicaFixture;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
@@ -63,8 +62,8 @@ class ClusterIdentityTest extends ReplicaFixture {
         }
         for (int count = 0; count < startCount; count++) {
             cluster.startAll(StartMode.JOIN);
-            cluster.getCatalog(cluster.waitForRecovery())
-                    .createRun("trial " + count, ByteString.EMPTY, List.of(), TIME_LIMIT);
+            cluster.waitForRecovery();
+            createRun("trial " + count);
             waitForEqualLogs();
             cluster.stopAll();
         }
@@ -73,7 +72,8 @@ class ClusterIdentityTest extends ReplicaFixture {
             copyDirectory(root.resolve("original-" + index), cluster.getDirectory(index));
         }
         cluster.startAll(StartMode.JOIN);
-        cluster.getCatalog(cluster.waitForRecovery()).createRun("kept", ByteString.EMPTY, List.of(), TIME_LIMIT);
+        cluster.waitForRecovery();
+        createRun("kept");
         waitForEqualLogs();
         cluster.stopAll();
         deleteDirectory(cluster.getDirectory(2));
@@ -83,8 +83,7 @@ class ClusterIdentityTest extends ReplicaFixture {
 
         // A copy whose terms all precede the original's last one is only an old disk.
         ReplicaCluster.waitUntil(() -> cluster.getStatus(2).problem().matches("|.*started from copies.*"));
-        int leader = cluster.waitForLeader();
-        assertThat(cluster.getCatalog(leader).listOpenRuns())
+        assertThat(cluster.callLeader(RunCatalog::listOpenRuns))
                 .extracting(RunInfo::runId)
                 .containsExactly(RUN_ID, "kept");
         if (cluster.getStatus(2).role() != ReplicaStatus.Role.RECOVERING) {
@@ -143,11 +142,10 @@ class ClusterIdentityTest extends ReplicaFixture {
         waitForOneId();
         cluster.stopMaster(2);
         cluster.waitForExclusion(2);
-        RunCatalog catalog = cluster.getCatalog(cluster.waitForLeader());
         for (RunInfo run : listReadableRuns()) {
-            catalog.deleteRun(run.runId());
+            cluster.callLeader(catalog -> catalog.deleteRun(run.runId()));
         }
-        catalog.createRun(RUN_ID, ByteString.EMPTY, List.of(), TIME_LIMIT);
+        createRun(RUN_ID);
         commitRounds(SNAPSHOT_INTERVAL);
         waitForPacks(0);
         cluster.stopAll();
@@ -281,12 +279,13 @@ class ClusterIdentityTest extends ReplicaFixture {
     }
 
     private List<RunInfo> listReadableRuns() throws IOException {
-        RunCatalog catalog = cluster.getCatalog(cluster.waitForLeader());
-        List<RunInfo> runs = catalog.listRuns(0, Integer.MAX_VALUE).runs();
-        for (RunInfo run : runs) {
-            assertThat(catalog.openStore(run.runId()).readBlobs(run.attachmentIds()))
-                    .isNotEmpty();
-        }
-        return runs;
+        return cluster.callLeader(catalog -> {
+            List<RunInfo> runs = catalog.listRuns(0, Integer.MAX_VALUE).runs();
+            for (RunInfo run : runs) {
+                assertThat(catalog.openStore(run.runId()).readBlobs(run.attachmentIds()))
+                        .isNotEmpty();
+            }
+            return runs;
+        });
     }
 }
