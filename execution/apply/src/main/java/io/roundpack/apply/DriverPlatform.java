@@ -40,7 +40,6 @@ record DriverPlatform(
             Set<Action> runningActions = driver.writeInventory(directory, inventoryTimeout);
             Function<Action.Migration, Optional<String>> failures = failureFiles.readFailures();
             InputOptions options = inputOptions.withReading(inputOptions.reading().toBuilder()
-                    .setIsObservation(true)
                     .setSchema(limitOvercommit())
                     .setSheet(null)
                     .setHostsSheet(null)
@@ -48,7 +47,8 @@ record DriverPlatform(
                             directory.resolve(PlatformDriver.HOSTS_FILE_NAME).toString())
                     .build());
             return new Inventory(
-                    WorkloadReader.readFleet(directory.resolve(PlatformDriver.VMS_FILE_NAME), options),
+                    WorkloadReader.readObservation(directory.resolve(PlatformDriver.VMS_FILE_NAME), options),
+                    driver.getMaxOvercommit(),
                     runningActions,
                     driver.listsAllMigrations(),
                     driver.derivesLabelsFromHost(),

@@ -7,6 +7,7 @@ import io.roundpack.model.Host;
 import io.roundpack.model.UnplannedVm;
 import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
+import io.roundpack.model.input.Observation;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,7 +24,7 @@ final class DryRunPlatform implements Platform {
     private final boolean usesIds;
     private final Map<String, String> hostsByVm = new ConcurrentHashMap<>();
     private final Map<String, Host.State> statesByHost = new ConcurrentHashMap<>();
-    private @Nullable List<Workload> workloads;
+    private @Nullable Inventory inventory;
 
     DryRunPlatform(Platform realPlatform, boolean usesIds) {
         this.realPlatform = realPlatform;
@@ -32,16 +33,19 @@ final class DryRunPlatform implements Platform {
 
     @Override
     public Inventory readInventory() throws IOException, InterruptedException {
-        if (workloads == null) {
-            Inventory inventory = realPlatform.readInventory();
-            workloads = inventory.workloads();
+        if (inventory == null) {
+            inventory = realPlatform.readInventory();
             inventory.runningActions().forEach(action -> performAction(action, Duration.ZERO));
         }
         return new Inventory(
-                workloads.stream().map(this::applyActions).toList(),
+                new Observation(
+                        inventory.workloads().stream().map(this::applyActions).toList(),
+                        inventory.observation().listedVms(),
+                        inventory.observation().hasLabelColumn()),
+                inventory.maxOvercommit(),
                 Set.of(),
                 /* listsAllMigrations= */ false,
-                /* derivesLabelsFromHost= */ false,
+                inventory.derivesLabelsFromHost(),
                 move -> Optional.empty());
     }
 

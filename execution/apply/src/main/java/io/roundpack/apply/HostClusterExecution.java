@@ -260,7 +260,7 @@ final class HostClusterExecution {
     void advance(Platform.Inventory inventory, Instant time, boolean isCancelled) {
         HostClusterState newState = new HostClusterState(
                 merger.mergeInventory(
-                        inventory.workloads(),
+                        inventory,
                         row -> inventory.derivesLabelsFromHost()
                                 && row.host != null
                                 && row.host.equals(history.plannedTargets.get(row.id))),

@@ -3,9 +3,11 @@ package io.roundpack.apply;
 import static io.roundpack.model.BadInputException.quoteText;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Streams;
+import com.google.common.math.DoubleMath;
 import io.roundpack.formats.hosts.HostLabelKeys;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Host;
@@ -23,9 +25,11 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Finds the cluster of a run in an inventory, and adds the run's own rules, which the platform need not know. Where both state
@@ -35,11 +39,14 @@ final class InventoryMerger {
     /** The further decimal places of a capacity that is converted to another overcommit. */
     private static final int CAPACITY_DECIMAL_COUNT = 4;
 
+    /** The error of a capacity with four decimal places times its overcommit, in the resource's unit. */
+    private static final double LIMIT_TOLERANCE = 0.01;
+
     private final Workload stored;
     private final boolean usesIds;
     private final Set<String> hostNames = new HashSet<>();
     private final ListMultimap<String, VmRow> storedRows;
-    /** The label keys that any inventory has shown on a host or a VM. The run adds only labels of other keys. */
+    /** The label keys that any inventory has shown on a host or a VM. */
     private final Set<String> platformLabelKeys = new HashSet<>();
 
     InventoryMerger(Plan plan, boolean usesIds) {
@@ -62,7 +69,8 @@ final class InventoryMerger {
      * @param inheritsLabels whether a VM's required labels stem from the host to which apply has moved it. Only the run's then hold.
      * @throws BadInputException if the inventory lacks the cluster, or contradicts the run
      */
-    Workload mergeInventory(List<Workload> workloads, Predicate<VmRow> inheritsLabels) {
+    Workload mergeInventory(Platform.Inventory inventory, Predicate<VmRow> inheritsLabels) {
+        List<Workload> workloads = inventory.workloads();
         Workload fresh = selectWorkload(workloads);
         if (stored.hasVmIds() && !fresh.hasVmIds()) {
             throw new BadInputException("The run identifies its VMs by the column id, which the inventory lacks.");
@@ -71,7 +79,7 @@ final class InventoryMerger {
         workloads.forEach(this::recordLabelKeys);
         List<Host> hosts = fresh.getHosts().stream()
                 .filter(this::isInScope)
-                .map(host -> mergeHost(host, fresh, storedDimensions))
+                .map(host -> mergeHost(host, fresh, storedDimensions, inventory))
                 .toList();
         Set<String> names = hosts.stream().map(Host::name).collect(toSet());
         List<VmRow> rows = VmRow.listRows(fresh, usesIds);
@@ -80,22 +88,30 @@ final class InventoryMerger {
         rows.stream()
                 .filter(row -> row.host != null && !names.contains(row.host) && row.isRunning())
                 .forEach(row -> externalGroups.addAll(listSpanningGroups(row)));
-        Set<String> foreignIds = listForeignIds(workloads, fresh, rows);
+        List<VmRow> ownRows = rows.stream()
+                .filter(row -> row.host == null ? storedRows.containsKey(row.id) : names.contains(row.host))
+                .toList();
+        VmIdentities identities =
+                new VmIdentities(storedRows, ownRows, inventory.observation().listedVms(), usesIds);
+        identities.listDepartedRows().forEach(row -> externalGroups.addAll(listSpanningGroups(row)));
         List<Vm> vms = new ArrayList<>();
         List<UnplannedVm> unplannedVms = new ArrayList<>();
-        for (VmRow row : rows) {
-            if (row.host == null ? storedRows.containsKey(row.id) : names.contains(row.host)) {
-                VmBuilder builder = new VmBuilder(row);
-                if (inheritsLabels.test(row) && storedRows.containsKey(row.id)) {
-                    builder.removeRequiredLabels();
-                }
-                storedRows.get(row.id).forEach(builder::addRules);
-                builder.retainAllowedHosts(names)
-                        .addPin(foreignIds.contains(row.id))
-                        .addPin(!externalGroups.isEmpty()
-                                && !Collections.disjoint(externalGroups, listSpanningGroups(row)))
-                        .appendTo(vms, unplannedVms);
+        for (VmRow row : ownRows) {
+            VmBuilder builder = new VmBuilder(row);
+            if (inheritsLabels.test(row) && storedRows.containsKey(row.id)) {
+                builder.removeRequiredLabels();
             }
+            storedRows.get(row.id).forEach(builder::addRules);
+            identities
+                    .listRenamedRows(row)
+                    .forEach(other -> builder.addRules(other).addPin(true));
+            builder.retainAllowedHosts(names)
+                    .addPin(identities.isAmbiguous(row))
+                    .addPin(!externalGroups.isEmpty()
+                            && Stream.concat(Stream.of(row), storedRows.get(row.id).stream())
+                                    .anyMatch(
+                                            other -> !Collections.disjoint(externalGroups, listSpanningGroups(other))))
+                    .appendTo(vms, unplannedVms);
         }
         return vms.equals(fresh.getVms())
                         && unplannedVms.equals(fresh.getUnplannedVms())
@@ -113,18 +129,6 @@ final class InventoryMerger {
                 .distinct()
                 .flatMap(Set::stream)
                 .forEach(label -> platformLabelKeys.add(HostLabelKeys.getKey(label)));
-    }
-
-    /** Returns the names of the other clusters' VMs, if the driver gets a name for any of {@code rows}. It could move the wrong VM. */
-    private Set<String> listForeignIds(List<Workload> workloads, Workload fresh, List<VmRow> rows) {
-        if (rows.stream().noneMatch(row -> row.id.equals(row.name))) {
-            return Set.of();
-        }
-        return workloads.stream()
-                .filter(workload -> !workload.getCurrentHostNames().equals(fresh.getCurrentHostNames()))
-                .flatMap(workload -> VmRow.listRows(workload, usesIds).stream())
-                .map(row -> row.id)
-                .collect(toSet());
     }
 
     private static List<String> listSpanningGroups(VmRow row) {
@@ -187,7 +191,17 @@ final class InventoryMerger {
     }
 
     /** Compares the capacities times their overcommit, which the platform may have lowered, and returns one for that of {@code fresh}. */
-    private static BigDecimal selectLowerCapacity(Resource fresh, Resource own) {
+    private static BigDecimal selectLowerCapacity(Resource fresh, Resource own, Map<String, Double> maxFactors) {
+        // A platform that has raised its overcommit states the unchanged limit of a host as a smaller capacity.
+        double maxFactor = maxFactors.getOrDefault(fresh.name(), 0.0);
+        if (fresh.overcommit().compareTo(own.overcommit()) == 0
+                && maxFactor > own.overcommit().doubleValue()
+                && DoubleMath.fuzzyEquals(
+                        fresh.hostCapacity().doubleValue() * maxFactor,
+                        own.hostCapacity().multiply(own.overcommit()).doubleValue(),
+                        LIMIT_TOLERANCE)) {
+            return own.hostCapacity();
+        }
         // The reserved quantity counts with the overcommit too.
         BigDecimal lostReserve = own.reserved().multiply(own.overcommit().subtract(fresh.overcommit()));
         return fresh.hostCapacity()
@@ -201,7 +215,14 @@ final class InventoryMerger {
                                 RoundingMode.FLOOR));
     }
 
-    private Host mergeHost(Host host, Workload fresh, List<Integer> storedDimensions) {
+    /** Returns whether a host has a label of {@code key} only if the inventory shows it. Derived labels are listed only where needed. */
+    private boolean isPlatformKey(String key, Platform.Inventory inventory) {
+        return platformLabelKeys.contains(key)
+                || (!inventory.derivesLabelsFromHost()
+                        && inventory.observation().hasLabelColumn().test(key));
+    }
+
+    private Host mergeHost(Host host, Workload fresh, List<Integer> storedDimensions, Platform.Inventory inventory) {
         int index = stored.findHostIndex(host.name());
         if (index == Workload.NO_HOST) {
             return host;
@@ -209,7 +230,7 @@ final class InventoryMerger {
         Host own = stored.getHosts().get(index);
         Set<String> labels = new HashSet<>(host.labels());
         own.labels().stream()
-                .filter(label -> !platformLabelKeys.contains(HostLabelKeys.getKey(label)))
+                .filter(label -> !isPlatformKey(HostLabelKeys.getKey(label), inventory))
                 .forEach(labels::add);
         Host merged = host.withKeepOn(host.keepOn() || own.keepOn())
                 .withLabels(labels)
@@ -222,6 +243,9 @@ final class InventoryMerger {
                     : host.state() == Host.State.OFF ? merged.withState(Host.State.UNAVAILABLE) : merged;
         }
         List<Resource> resources = fresh.getHostResources(host.name());
+        Map<String, Double> maxFactors = inventory
+                .maxOvercommit()
+                .getOrDefault(Strings.nullToEmpty(fresh.getSource().cluster()), Map.of());
         List<BigDecimal> capacities =
                 resources.stream().map(Resource::hostCapacity).toList();
         List<BigDecimal> lowerCapacities = IntStream.range(0, capacities.size())
@@ -229,7 +253,8 @@ final class InventoryMerger {
                         ? capacities.get(dimension)
                         : selectLowerCapacity(
                                 resources.get(dimension),
-                                stored.getHostResources(index).get(storedDimensions.get(dimension))))
+                                stored.getHostResources(index).get(storedDimensions.get(dimension)),
+                                maxFactors))
                 .toList();
         return lowerCapacities.equals(capacities) ? merged : merged.withCapacities(lowerCapacities);
     }

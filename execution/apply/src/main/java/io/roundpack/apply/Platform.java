@@ -2,9 +2,11 @@ package io.roundpack.apply;
 
 import io.roundpack.drivers.Action;
 import io.roundpack.model.Workload;
+import io.roundpack.model.input.Observation;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -14,14 +16,20 @@ interface Platform {
     /**
      * The state of all clusters. {@code runningActions} may end before the state is read.
      *
+     * @param maxOvercommit as {@link io.roundpack.drivers.PlatformDriver#getMaxOvercommit}
      * @param failures gives the failure of a move that is not running and whose VM is on its target, whichever process has started it
      */
     record Inventory(
-            List<Workload> workloads,
+            Observation observation,
+            Map<String, Map<String, Double>> maxOvercommit,
             Set<Action> runningActions,
             boolean listsAllMigrations,
             boolean derivesLabelsFromHost,
             Function<Action.Migration, Optional<String>> failures) {
+        List<Workload> workloads() {
+            return observation.workloads();
+        }
+
         boolean isRunning(Action action) {
             return runningActions.contains(action)
                     || (action instanceof Action.Migration move

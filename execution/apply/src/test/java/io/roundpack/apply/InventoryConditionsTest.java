@@ -8,6 +8,7 @@ import io.roundpack.drivers.Action;
 import io.roundpack.drivers.Action.HostChange;
 import io.roundpack.formats.output.ApplyResult;
 import io.roundpack.formats.output.ApplyResult.Status;
+import io.roundpack.model.InputOptions;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An action needs a recent inventory that shows each of its conditions, and no state of the platform refuses that inventory. */
@@ -61,10 +63,37 @@ class InventoryConditionsTest extends NightTestBase {
         platform.hosts.values().forEach(host -> host.labels = "licence=db");
         platform.getVm("web").requiredLabels = "licence=db";
         solveNight();
-        platform.hosts.values().forEach(host -> host.labels = "");
+        platform.hasLabelColumn = false;
         platform.getVm("web").requiredLabels = "";
 
         assertThat(applyPlan().getStatus()).isEqualTo(Status.ALL);
+    }
+
+    @Test
+    void aLabelThatOnlyTheRunRequiresStaysRemovedFromAllHosts() throws IOException, InterruptedException {
+        platform.hosts.values().forEach(host -> host.labels = "licence=db");
+        platform.getVm("web").requiredLabels = "licence=db";
+        solveNight();
+        platform.hosts.values().forEach(host -> host.labels = "");
+        platform.getVm("web").requiredLabels = "";
+
+        assertThat(applyPlan().getStatus()).isEqualTo(Status.NONE);
+        assertThat(platform.calls).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2.0, ALL", "3.0, NONE"})
+    void aHigherOvercommitWithASmallerCapacityAllowsTheSameLoadUnlessTheHostHasChanged(
+            double maxFactor, Status expectedStatus) throws IOException, InterruptedException {
+        platform.hosts.values().forEach(host -> host.cluster = "zone");
+        platform.vms.values().forEach(vm -> vm.cpu = 12);
+        platform.getHost("a").cpu = 32;
+        solveNight(InputOptions.NONE, new SolveOptions());
+        platform.maxOvercommit = Map.of("zone", Map.of("cpu", maxFactor));
+        platform.getHost("a").cpu = 16;
+        options.setMaxReplans(0);
+
+        assertThat(applyPlan().getStatus()).isEqualTo(expectedStatus);
     }
 
     @ParameterizedTest

@@ -8,18 +8,14 @@ import io.roundpack.apply.SimulatedPlatform.Fate;
 import io.roundpack.drivers.Action;
 import io.roundpack.drivers.Action.HostChange;
 import io.roundpack.drivers.Action.Migration;
-import io.roundpack.model.InputOptions;
 import io.roundpack.model.Outcome;
-import io.roundpack.model.ReadOptions;
 import io.roundpack.model.ScheduleLimits;
-import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.output.DirectoryBusyException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
@@ -93,21 +89,6 @@ class KnownApplyIssueTest extends NightTestBase {
                         .as("the host of cache")
                         .isEqualTo("a"),
                 "the host of cache");
-    }
-
-    @Test
-    void aHigherOvercommitWithASmallerCapacityAllowsTheSameLoad() throws IOException, InterruptedException {
-        platform.hosts.values().forEach(host -> host.cluster = "zone");
-        platform.vms.values().forEach(vm -> vm.cpu = 12);
-        platform.getHost("a").cpu = 32;
-        solveNight(InputOptions.NONE, new SolveOptions());
-        platform.maxOvercommit = Map.of("zone", Map.of("cpu", 2.0));
-        platform.getHost("a").cpu = 16;
-        options.setMaxReplans(0);
-
-        String problems = joinProblems(applyPlan());
-
-        expectFailure(() -> assertThat(problems).isEmpty(), "too little cpu");
     }
 
     @Test
@@ -223,43 +204,5 @@ class KnownApplyIssueTest extends NightTestBase {
                     () -> assertThatThrownBy(this::applyPlan).isInstanceOf(DirectoryBusyException.class),
                     "raise a throwable");
         }
-    }
-
-    @Test
-    void aLabelThatOnlyTheRunRequiresStaysRemovedFromAllHosts() throws IOException, InterruptedException {
-        platform.hosts.values().forEach(host -> host.labels = "licence=db");
-        platform.getVm("web").requiredLabels = "licence=db";
-        solveNight();
-        // This inventory equals that of a platform which has never had labels.
-        platform.hosts.values().forEach(host -> host.labels = "");
-        platform.getVm("web").requiredLabels = "";
-
-        applyPlan();
-
-        expectFailure(() -> assertThat(platform.calls).doesNotContain(WEB_MOVE), "not to contain");
-    }
-
-    @Test
-    void withRvtoolsATenantsVmWithTheNameOfAnAgentOccupiesItsHost() throws IOException {
-        Path vms = Files.writeString(directory.resolve("vms.csv"), """
-                VM,Powerstate,CPUs,Memory,Cluster,Host
-                web,poweredOn,2,4096,prod,a
-                vCLS-shop,poweredOn,8,32768,prod,b
-                """);
-        Path hosts = Files.writeString(
-                directory.resolve("hosts.csv"), "Host,Cluster,# Cores,# Memory\na,prod,16,65536\nb,prod,16,65536\n");
-        ReadOptions reading = new ReadOptions.Builder()
-                .setRvtools(true)
-                .setIsObservation(true)
-                .setHostsFile(hosts.toString())
-                .build();
-
-        List<VmRow> rows = VmRow.listRows(
-                WorkloadReader.readFleet(vms, InputOptions.NONE.withReading(reading))
-                        .get(0),
-                /* usesIds= */ false);
-
-        assertThat(rows).hasSize(2);
-        expectFailure(() -> assertThat(rows).as("occupants").allMatch(VmRow::occupiesHost), "occupants");
     }
 }

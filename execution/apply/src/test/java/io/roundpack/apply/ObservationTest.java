@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The moves of a plan remove the rows from which the reader has drawn conclusions. An observation keeps those. */
 class ObservationTest {
@@ -106,5 +108,31 @@ class ObservationTest {
 
         assertThat(observed.acceptsVm(observed.findHostIndex("b"), 0)).isTrue();
         assertThat(observed.acceptsVm(observed.findHostIndex("b"), 1)).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "vCLS-shop, 8, 32768, '', true, false",
+        "vCLS-shop, 1, 512, '', true, false",
+        "vCLS-9f, 1, 128, '', false, false",
+        "Z-VRA-shop, 2, 3072, '', true, true",
+        "Z-VRA-backup, 2, 3072, '', true, true",
+        "Z-VRA-b.example.com, 2, 3072, '', false, false",
+        "Guest Introspection (1), 2, 2048, /prod/Resources, true, true",
+        "Guest Introspection (1), 2, 2048, /prod/Resources/ESX Agents, false, false"
+    })
+    void withRvtoolsATenantsVmWithTheNameOfAnAgentOccupiesItsHost(
+            String name, int cpuCount, int mebibytes, String pool, boolean occupiesHost, boolean isPinned)
+            throws IOException {
+        String vms = "VM,Powerstate,CPUs,Memory,Cluster,Host,Resource pool\nweb,poweredOn,2,4096,prod,a,\n"
+                + "%s,poweredOn,%d,%d,prod,b,%s\n".formatted(name, cpuCount, mebibytes, pool);
+
+        Workload observed = readTables(
+                        vms, VSPHERE_HOSTS, createObservation(List.of()).setRvtools(true))
+                .get(0);
+
+        VmRow row = VmRow.listRows(observed, /* usesIds= */ false).get(1);
+        assertThat(row.occupiesHost()).isEqualTo(occupiesHost);
+        assertThat(row.isPinned).isEqualTo(isPinned);
     }
 }

@@ -106,6 +106,7 @@ final class SimulatedPlatform {
     boolean showsRunningActions = true;
     boolean showsTargets = true;
     boolean showsIds = true;
+    boolean hasLabelColumn = true;
     Map<String, Map<String, Double>> maxOvercommit = Map.of();
     BooleanSupplier failsInventory = () -> false;
     /** The VMs that the inventory shows as failed. */
@@ -181,7 +182,8 @@ final class SimulatedPlatform {
                         false));
         Files.writeString(directory.resolve(PlatformDriver.VMS_FILE_NAME), text);
         text.setLength(0);
-        text.append("name,state,cpu,memory (GiB),disk,cluster,failure_domain,keep_on,labels\n");
+        text.append("name,state,cpu,memory (GiB),disk,cluster,failure_domain,keep_on"
+                + (hasLabelColumn ? ",labels\n" : "\n"));
         for (SimHost host : hosts.values()) {
             boolean countsAsOff = !controlsPower
                     && !host.isEnabled
@@ -196,8 +198,7 @@ final class SimulatedPlatform {
                     host.disk,
                     host.cluster,
                     host.domain,
-                    host.keepsOn,
-                    host.labels);
+                    host.keepsOn + (hasLabelColumn ? "," + host.labels : ""));
         }
         Files.writeString(directory.resolve(PlatformDriver.HOSTS_FILE_NAME), text);
     }

@@ -273,7 +273,8 @@ public final class Workload {
                         .withCapacities(sizes.listCapacities(findHostIndex(host.name())));
         hosts = givenHosts.stream().map(normalizer).toList();
         inventory = givenInventory.stream().map(normalizer).toList();
-        itemByVm = ItemMerger.assignItems(vms);
+        // The members of an affinity group may be pinned to different hosts in an observation.
+        itemByVm = isObservation ? IntStream.range(0, vms.size()).toArray() : ItemMerger.assignItems(vms);
         for (int vmIndex = 0; vmIndex < vms.size(); vmIndex++) {
             if (itemByVm[vmIndex] == vmsByItem.size()) {
                 vmsByItem.add(new ArrayList<>());

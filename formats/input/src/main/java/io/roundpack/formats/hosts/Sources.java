@@ -7,6 +7,7 @@ import com.google.common.base.Strings;
 import com.google.common.collect.Streams;
 import io.roundpack.formats.binding.Binding;
 import io.roundpack.formats.binding.Declarations;
+import io.roundpack.formats.binding.HostFields;
 import io.roundpack.formats.binding.Undeclared;
 import io.roundpack.formats.binding.WorkbookContents;
 import io.roundpack.formats.table.HeaderMatch;
@@ -122,6 +123,15 @@ public final class Sources {
             throw new BadInputException("the sheet " + quoteText(sheet.name())
                     + " lists the VMs. Select the sheet of the hosts with --hosts-sheet.");
         }
+    }
+
+    /** Returns whether the hosts table has a column that lists labels, or one with the values of {@code key}. */
+    public boolean hasLabelColumn(String key) {
+        return hosts.map(HostsTable::binding)
+                .filter(binding -> binding.findColumn(HostFields.LABELS).isPresent()
+                        || binding.listColumns(HostFields.LABEL).stream()
+                                .anyMatch(column -> column.header().equals(key)))
+                .isPresent();
     }
 
     /** Returns whether an undeclared label refuses only the clusters whose hosts differ in it. */

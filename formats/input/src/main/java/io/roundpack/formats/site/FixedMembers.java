@@ -63,11 +63,12 @@ final class FixedMembers {
                 hosts.stream().filter(Host::acceptsVms).map(Host::name).toList();
         List<Vm> restrictedVms = new ArrayList<>();
         for (Vm vm : vms) {
-            if (!vm.pinned()) {
-                outsideVms
-                        .findAffinityPartner(vm)
-                        .ifPresent(other ->
-                                problems.add(describeSharedGroup(vm, String.valueOf(vm.affinityGroup()), other)));
+            Optional<UnplannedVm> partner = vm.pinned() ? Optional.empty() : outsideVms.findAffinityPartner(vm);
+            partner.ifPresent(
+                    other -> problems.add(describeSharedGroup(vm, String.valueOf(vm.affinityGroup()), other)));
+            if (isObservation && partner.isPresent() && vm.currentHost() != null) {
+                restrictedVms.add(vm.withPin());
+                continue;
             }
             Map<String, UnplannedVm> partnersByDomain =
                     membersByGroupKey.isEmpty() || isExcluded.test(vm) ? Map.of() : findSpreadPartners(vm);

@@ -12,6 +12,7 @@ import io.roundpack.formats.table.Cell;
 import io.roundpack.formats.table.LabelReader;
 import io.roundpack.formats.table.RowException;
 import io.roundpack.formats.table.Table;
+import io.roundpack.formats.vsphere.SourceRules;
 import io.roundpack.model.ReadOptions;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -77,7 +78,7 @@ public final class RowRoles {
         table.getRows().stream()
                 .filter(row -> hosts.rules().isAgent(row.number()))
                 .forEach(row -> markRow(row.number(), Role.AGENT));
-        markNames(table, binding, options);
+        markNames(table, binding, hosts.rules(), options);
         markStates(table, binding, options);
     }
 
@@ -145,24 +146,37 @@ public final class RowRoles {
         });
     }
 
-    private void markNames(Table table, Binding binding, ReadOptions options) {
+    private void markNames(Table table, Binding binding, SourceRules rules, ReadOptions options) {
         if (binding.findColumn(VmFields.CURRENT_HOST).isPresent()) {
-            // apply powers an agent off with its host, and a tenant can choose such a name.
-            boolean findsAgents = options.rvtools() || !options.isObservation();
             Matcher agent = AGENT_NAME.matcher("");
             Matcher controller = CONTROLLER_NAME.matcher("");
             for (Cell name : binding.readNames(table)) {
-                boolean isAgent = findsAgents && agent.reset(name.text()).matches();
-                if ((isAgent || controller.reset(name.text()).matches())
-                        && !options.literalValues().contains(name.text())) {
-                    markRow(name.row(), isAgent ? Role.AGENT : Role.PINNED);
+                if (options.literalValues().contains(name.text())) {
+                    continue;
+                }
+                if (agent.reset(name.text()).matches() && !hasRole(name.row(), Role.AGENT)) {
+                    selectRoleOfAgentName(name, rules, options).ifPresent(role -> markRow(name.row(), role));
+                } else if (controller.reset(name.text()).matches()) {
+                    markRow(name.row(), Role.PINNED);
                 }
                 Role role = ROLES_BY_CONNECTION_STATE.get(VmNames.getSuffix(name.text()));
-                if (role != null && !options.literalValues().contains(name.text())) {
+                if (role != null) {
                     markRow(name.row(), role);
                 }
             }
         }
+    }
+
+    /** apply powers an agent off with its host, and a tenant can choose such a name. So an observation needs further evidence. */
+    private static Optional<Role> selectRoleOfAgentName(Cell name, SourceRules rules, ReadOptions options) {
+        if (!options.rvtools()) {
+            return options.isObservation() ? Optional.empty() : Optional.of(Role.AGENT);
+        } else if (name.text().startsWith("vCLS")) {
+            return rules.exceedsVclsSize(name.row()) ? Optional.empty() : Optional.of(Role.AGENT);
+        }
+        // The VM may be an agent or not, so it is neither moved nor powered off.
+        return Optional.of(
+                !options.isObservation() || rules.isNamedAfterHost(name.row(), name.text()) ? Role.AGENT : Role.PINNED);
     }
 
     /** A failed formula neither matches a filter nor fails it, so it is refused unless another cell excludes its row. */

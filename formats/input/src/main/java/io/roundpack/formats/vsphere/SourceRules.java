@@ -17,11 +17,13 @@ import io.roundpack.model.Host;
 import io.roundpack.model.InputSource;
 import io.roundpack.model.ReadOptions;
 import io.roundpack.model.Vm;
+import java.math.BigDecimal;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * The rules that a source format derives for the rows of the VM table, by their numbers.
@@ -35,6 +37,9 @@ public record SourceRules(
         ClusterRules clusterRules,
         ReadOptions options,
         InputErrors errors) {
+    /** Such a VM has 128 MiB, or 160 MiB since vSphere 8.0 Update 3. */
+    private static final BigDecimal MAX_VCLS_MEBIBYTES = BigDecimal.valueOf(256);
+
     public record Rules(List<String> affinityGroups, List<String> antiAffinityGroups, boolean pinned) {}
 
     /** Returns the groups and the pin of a row, and reports its invalid rules. So call it only for the rows that matter. */
@@ -84,6 +89,25 @@ public record SourceRules(
         return vms.findNeeds(row)
                 .filter(needs -> (DetailSheet.getText(binding, needs.row, VSphereFields.RESOURCE_POOL) + "/")
                         .contains("ESX Agents/"))
+                .isPresent();
+    }
+
+    /** Returns whether the VM has more CPUs or memory than vSphere gives a vCLS VM. */
+    public boolean exceedsVclsSize(int row) {
+        return vms.findNeeds(row)
+                .filter(needs -> needs.vcpuCount.compareTo(BigDecimal.ONE) > 0
+                        || needs.mebibytes.compareTo(MAX_VCLS_MEBIBYTES) > 0)
+                .isPresent();
+    }
+
+    /** Returns whether {@code name} continues after a hyphen with the name of the row's host, as that of a Zerto appliance does. */
+    public boolean isNamedAfterHost(int row, String name) {
+        return vms.findNeeds(row)
+                .map(needs -> needs.host.replaceFirst("\\.\\p{Alpha}.*", ""))
+                .filter(host -> !host.isEmpty()
+                        && Pattern.compile("-" + Pattern.quote(host) + "\\b", Pattern.CASE_INSENSITIVE)
+                                .matcher(name)
+                                .find())
                 .isPresent();
     }
 

@@ -68,7 +68,29 @@ public final class WorkloadReader {
                     path,
                     () -> List.of(VbpParser.parseWorkload(file.decodeText(), file.computeSha256(), typedOptions)));
         }
-        BoundInput input = BoundInput.bindFile(path, file, typedOptions);
+        return readTables(path, file, BoundInput.bindFile(path, file, typedOptions), typedOptions);
+    }
+
+    /**
+     * Reads the tables of a platform's state, which is not solved. No rule that a plan cannot meet refuses them.
+     *
+     * @throws BadInputException as {@link #readFleet} does
+     */
+    public static Observation readObservation(Path path, InputOptions runOptions) {
+        InputOptions options = runOptions.withReading(
+                runOptions.reading().toBuilder().setIsObservation(true).build());
+        InputFile file = InputFile.readFile(path, options.reading().encoding());
+        BoundInput input = BoundInput.bindFile(path, file, options);
+        // readTables removes rows from the table.
+        List<Observation.ListedVm> listedVms = Streams.zip(
+                        input.vms().binding().readNames(input.vms().table()).stream(),
+                        input.vms().binding().readIds(input.vms().table(), options.reading()).stream(),
+                        (name, id) -> new Observation.ListedVm(id, name.text()))
+                .toList();
+        return new Observation(readTables(path, file, input, options), listedVms, input.sources()::hasLabelColumn);
+    }
+
+    private static List<Workload> readTables(Path path, InputFile file, BoundInput input, InputOptions typedOptions) {
         InputFile.prefixErrors(path, input::checkDeclarations);
         HostsFile hosts = input.readHosts();
         return InputFile.prefixErrors(
