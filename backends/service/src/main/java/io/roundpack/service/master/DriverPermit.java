@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Runs the steps of one driver under {@link StepPermits}. A step holds its permit only while it computes. */
 final class DriverPermit {
@@ -50,15 +51,28 @@ final class DriverPermit {
 
     private void startStep(long delayNanos, Runnable step) {
         dueNanos = ticker.read() + delayNanos;
-        var unused = permits.requestPermit(dueNanos)
-                .thenAccept(permit -> threads.execute(() -> {
+        requestThread(step, new AtomicBoolean());
+    }
+
+    /** An executor that fails may have queued the step or not, so a later permit repeats it unless it {@code isStarted}. */
+    private void requestThread(Runnable step, AtomicBoolean isStarted) {
+        var unused = permits.requestPermit(dueNanos).thenAccept(permit -> {
+            try {
+                threads.execute(() -> {
                     HELD_PERMIT.set(permit);
                     try {
-                        step.run();
+                        if (!isStarted.getAndSet(true)) {
+                            step.run();
+                        }
                     } finally {
                         releasePermit();
                     }
-                }));
+                });
+            } catch (OutOfMemoryError e) {
+                // The permit is kept until its lease expires, which limits the rate of the attempts.
+                requestThread(step, isStarted);
+            }
+        });
     }
 
     /** Releases the permit of the calling thread's step, if it has one. */

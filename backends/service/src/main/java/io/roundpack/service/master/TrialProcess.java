@@ -11,7 +11,6 @@ import java.lang.ProcessBuilder.Redirect;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -27,8 +26,12 @@ final class TrialProcess {
     private static final Logger LOGGER = LoggerFactory.getLogger(TrialProcess.class);
     /** A spec that would fit even at this ratio of heap to its own size needs no trial. */
     private static final int MAX_HEAP_BYTES_PER_SPEC_BYTE = 2000;
-    /** The exit statuses of ExitOnOutOfMemoryError, and of the kernel's SIGKILL. */
-    private static final Set<Integer> OUT_OF_MEMORY_STATUSES = Set.of(3, 137);
+    /** The exit status of ExitOnOutOfMemoryError. */
+    private static final int OUT_OF_MEMORY_STATUS = 3;
+    /** That after a SIGKILL, which the kernel sends if the machine lacks memory. */
+    private static final int KILLED_STATUS = 137;
+
+    private static final int STOPPED_STATUS = -1;
 
     private static final long POLL_MILLIS = 50;
     /** Lets a run whose deadline has passed still get its round 0. */
@@ -78,14 +81,20 @@ final class TrialProcess {
 
     private boolean exhaustsHeap(RunSpec spec, BooleanSupplier isStopped) {
         try {
-            return runTrial(spec, isStopped);
+            int exitStatus = runTrial(spec, isStopped);
+            if (exitStatus == KILLED_STATUS) {
+                // One SIGKILL may be an operator's, or due to the memory of another process.
+                exitStatus = runTrial(spec, isStopped);
+            }
+            return exitStatus == OUT_OF_MEMORY_STATUS || exitStatus == KILLED_STATUS;
         } catch (IOException | InterruptedException | RuntimeException e) {
             LOGGER.warn("Cannot run the trial process: {}", e.toString());
             return false;
         }
     }
 
-    private boolean runTrial(RunSpec spec, BooleanSupplier isStopped) throws IOException, InterruptedException {
+    /** Returns the exit status. */
+    private int runTrial(RunSpec spec, BooleanSupplier isStopped) throws IOException, InterruptedException {
         List<String> arguments = new ArrayList<>(command);
         arguments.addAll(1, List.of("-Xmx" + heapBytes, "-XX:+ExitOnOutOfMemoryError"));
         Process process = new ProcessBuilder(arguments)
@@ -100,11 +109,11 @@ final class TrialProcess {
             }
             while (!process.waitFor(POLL_MILLIS, MILLISECONDS)) {
                 if (isStopped.getAsBoolean()) {
-                    return false;
+                    return STOPPED_STATUS;
                 }
             }
             LOGGER.atInfo().addKeyValue("exit_status", process.exitValue()).log("The trial process has ended");
-            return OUT_OF_MEMORY_STATUSES.contains(process.exitValue());
+            return process.exitValue();
         } finally {
             process.destroyForcibly();
         }

@@ -15,7 +15,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StepPermitsTest {
     private static final int SMALL_SPEC_BYTES = 8000;
@@ -34,6 +37,28 @@ class StepPermitsTest {
     private final Queue<Runnable> runnableSteps = new ArrayDeque<>();
 
     private final List<String> stepNames = new ArrayList<>();
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void stepWhoseExecutorLacksMemoryRunsOnce(boolean isQueuedBeforeTheError) {
+        AtomicBoolean hasFailed = new AtomicBoolean();
+        DriverPermit permit = new DriverPermit(permits, ticker, step -> {
+            boolean fails = !hasFailed.getAndSet(true);
+            if (!fails || isQueuedBeforeTheError) {
+                runnableSteps.add(step);
+            }
+            if (fails) {
+                throw new OutOfMemoryError();
+            }
+        });
+
+        permit.startStep(() -> stepNames.add("merge"));
+        nowNanos += StepPermits.LEASE_TIME.toNanos();
+        permits.grantPermits();
+        runSteps();
+
+        assertThat(stepNames).containsExactly("merge");
+    }
 
     @Test
     void stepsOfLoadedRunsPrecedeUrgentSmallAndLargeLoadsInThatOrder() {
