@@ -56,6 +56,10 @@ final class HostRestrictions {
         return findHosts(new Rules(vm.requiredLabels(), vm.allowedHosts(), listMinCapacities(vm)));
     }
 
+    IndexSet findRestartHosts(Vm vm) {
+        return findHosts(new Rules(vm.requiredLabels(), vm.getRestartHosts(), listMinCapacities(vm)));
+    }
+
     /** Returns those of {@link #findHosts} that are among the VM's placement hosts. */
     IndexSet findFinalHosts(Vm vm) {
         return vm.placementHosts().isEmpty()

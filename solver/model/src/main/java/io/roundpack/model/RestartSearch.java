@@ -221,7 +221,7 @@ final class RestartSearch {
                 host = finder.applyAsInt(host - 1)) {
             if (host != failedHost
                     && fitsHost(item, host)
-                    && workload.acceptsItem(hostIndexes[host], item)
+                    && workload.acceptsRestart(hostIndexes[host], item)
                     && !runsMember(host, groups)) {
                 hosts[count++] = host;
             }
@@ -231,7 +231,7 @@ final class RestartSearch {
 
     /** Returns a function from a host to the last one up to it that may suit {@code item}, or to -1. */
     private IntUnaryOperator createHostFinder(int item, int maxCount) {
-        IndexSet accepting = workload.getAcceptingHosts(item);
+        IndexSet accepting = workload.getRestartHosts(item);
         long count = (long) accepting.size() + addedHosts.length;
         // A scan takes hostIndexes.length / count steps for each accepting host that it finds.
         if (SORTING_COST * count * count > hostIndexes.length * Math.min(count, maxCount)) {

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param id the platform's identifier; empty if the input has none
  * @param placementHosts the hosts to which members of its groups outside the placement confine its final host; empty for all. Like
  *     those groups, it binds neither a restart nor an intermediate move. It requires that a failure must be tolerated
+ * @param restartHosts the allowed hosts of a restart, if such members have narrowed {@code allowedHosts} instead; else null
  * @param stoppedRow the row from which {@link Workload} has derived a stopped VM; null for a VM of the input
  */
 public record Vm(
@@ -40,12 +41,14 @@ public record Vm(
         Set<String> spreadGroups,
         String id,
         Set<String> placementHosts,
+        @Nullable Set<String> restartHosts,
         @Nullable UnplannedVm stoppedRow) {
     public Vm {
         spreadGroups = ImmutableSortedSet.copyOf(spreadGroups);
         requiredLabels = ImmutableSortedSet.copyOf(requiredLabels);
         allowedHosts = ImmutableSortedSet.copyOf(allowedHosts);
         placementHosts = ImmutableSortedSet.copyOf(placementHosts);
+        restartHosts = restartHosts == null ? null : ImmutableSortedSet.copyOf(restartHosts);
         exactDemands = exactDemands.isEmpty()
                 ? List.of()
                 : exactDemands.stream().map(Resource::normalizeQuantity).toList();
@@ -59,6 +62,40 @@ public record Vm(
         if (pinned && currentHost == null) {
             throw BadInputException.forRow(row, "a pinned VM must have a current_host.");
         }
+    }
+
+    /** Creates a VM that may restart on its allowed hosts. */
+    public Vm(
+            String name,
+            int row,
+            List<Long> demands,
+            @Nullable String affinityGroup,
+            List<String> antiAffinityGroups,
+            @Nullable String currentHost,
+            boolean pinned,
+            List<BigDecimal> exactDemands,
+            Set<String> requiredLabels,
+            Set<String> allowedHosts,
+            Set<String> spreadGroups,
+            String id,
+            Set<String> placementHosts,
+            @Nullable UnplannedVm stoppedRow) {
+        this(
+                name,
+                row,
+                demands,
+                affinityGroup,
+                antiAffinityGroups,
+                currentHost,
+                pinned,
+                exactDemands,
+                requiredLabels,
+                allowedHosts,
+                spreadGroups,
+                id,
+                placementHosts,
+                /* restartHosts= */ null,
+                stoppedRow);
     }
 
     /** Creates a VM of the input. */
@@ -158,6 +195,7 @@ public record Vm(
                 spreadGroups,
                 id,
                 placementHosts,
+                restartHosts,
                 stoppedRow);
     }
 
@@ -179,6 +217,7 @@ public record Vm(
                 spreadGroups,
                 id,
                 placementHosts,
+                restartHosts,
                 stoppedRow);
     }
 
@@ -199,6 +238,7 @@ public record Vm(
                         spreadGroups,
                         id,
                         hosts,
+                        restartHosts,
                         stoppedRow);
     }
 
@@ -209,9 +249,36 @@ public record Vm(
 
     /** Confines the final host to {@code hosts}, which are among the allowed ones. Unless a failure must be tolerated, {@link #allowedHosts} express that. */
     public Vm confineTo(Set<String> hosts, boolean toleratesFailure) {
-        return toleratesFailure && !(placementHosts.isEmpty() && hosts.equals(allowedHosts))
+        if (placementHosts.isEmpty() && hosts.equals(allowedHosts)) {
+            return this;
+        }
+        return toleratesFailure
                 ? withPlacementHosts(hosts)
-                : withHostRules(requiredLabels, hosts);
+                : withRestartHosts(getRestartHosts()).withHostRules(requiredLabels, hosts);
+    }
+
+    /** Returns the names of the hosts on which it may restart; empty for all. */
+    public Set<String> getRestartHosts() {
+        return restartHosts == null ? allowedHosts : restartHosts;
+    }
+
+    public Vm withRestartHosts(Set<String> hosts) {
+        return new Vm(
+                name,
+                row,
+                demands,
+                affinityGroup,
+                antiAffinityGroups,
+                currentHost,
+                pinned,
+                exactDemands,
+                requiredLabels,
+                allowedHosts,
+                spreadGroups,
+                id,
+                placementHosts,
+                hosts,
+                stoppedRow);
     }
 
     public Vm withSpreadGroups(Set<String> groups) {
@@ -229,6 +296,7 @@ public record Vm(
                 groups,
                 id,
                 placementHosts,
+                restartHosts,
                 stoppedRow);
     }
 
@@ -247,6 +315,7 @@ public record Vm(
                 spreadGroups,
                 id,
                 placementHosts,
+                restartHosts,
                 stoppedRow);
     }
 
@@ -265,6 +334,7 @@ public record Vm(
                 spreadGroups,
                 id,
                 placementHosts,
+                restartHosts,
                 stoppedRow);
     }
 
@@ -283,6 +353,7 @@ public record Vm(
                 spreadGroups,
                 newId,
                 placementHosts,
+                restartHosts,
                 stoppedRow);
     }
 }

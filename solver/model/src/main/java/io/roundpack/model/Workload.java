@@ -68,6 +68,8 @@ public final class Workload {
     private final List<IndexSet> hostsByItem;
     /** Those of {@link #hostsByItem} that the placement hosts of the item's VMs admit. */
     private final List<IndexSet> finalHostsByItem;
+    /** A superset of {@link #hostsByItem}, by the restart hosts of the item's VMs. */
+    private final List<IndexSet> restartHostsByItem;
 
     private final Supplier<HostTypes> types;
     private final ObjectiveUnit objectiveUnit;
@@ -290,6 +292,7 @@ public final class Workload {
             hostsByVm = Collections.nCopies(vms.size(), allHosts);
             hostsByItem = Collections.nCopies(vmsByItem.size(), allHosts);
             finalHostsByItem = hostsByItem;
+            restartHostsByItem = hostsByItem;
             types = Suppliers.ofInstance(new HostTypes(hosts));
             smallestSizeLimit = SmallestHostSize.describeLimit(resources, hosts, unplannedVms)
                     .orElse(null);
@@ -298,6 +301,9 @@ public final class Workload {
             hostsByVm = vms.stream().map(restrictions::findHosts).toList();
             hostsByItem = findItemHosts(restrictions::findHosts);
             finalHostsByItem = hasPlacementHosts() ? findItemHosts(restrictions::findFinalHosts) : hostsByItem;
+            restartHostsByItem = vms.stream().anyMatch(vm -> vm.restartHosts() != null)
+                    ? findItemHosts(restrictions::findRestartHosts)
+                    : hostsByItem;
             types = Suppliers.memoize(() -> {
                 int[] pinnedHosts = computePinnedItemHosts();
                 new RuleConflicts(hosts, sizes, restrictions, vmsByItem, finalHostsByItem, pinnedHosts)
@@ -360,6 +366,7 @@ public final class Workload {
         hostsByVm = workload.hostsByVm;
         hostsByItem = workload.hostsByItem;
         finalHostsByItem = workload.finalHostsByItem;
+        restartHostsByItem = workload.restartHostsByItem;
         types = workload.types;
         objectiveUnit = workload.objectiveUnit;
         smallestSizeLimit = workload.smallestSizeLimit;
@@ -547,14 +554,14 @@ public final class Workload {
         return containsHost(hostsByVm.get(vmIndex), host);
     }
 
-    /** Returns whether {@link #acceptsVm} holds for all VMs of {@code item}. */
-    public boolean acceptsItem(int host, int item) {
-        return containsHost(hostsByItem.get(item), host);
+    /** Returns whether all VMs of {@code item} may restart on a host. */
+    boolean acceptsRestart(int host, int item) {
+        return containsHost(restartHostsByItem.get(item), host);
     }
 
-    /** Returns the existing hosts for which {@link #acceptsItem} holds. */
-    IndexSet getAcceptingHosts(int item) {
-        return hostsByItem.get(item);
+    /** Returns the existing hosts for which {@link #acceptsRestart} holds. */
+    IndexSet getRestartHosts(int item) {
+        return restartHostsByItem.get(item);
     }
 
     /** Returns whether the required labels, the allowed hosts and the minimum capacities of {@code vm} admit a host. */

@@ -248,6 +248,9 @@ public final class InstanceJson {
         putHostRules(fields, vm.requiredLabels(), vm.allowedHosts());
         putUnlessDefault(fields, "spread_groups", List.copyOf(vm.spreadGroups()));
         putUnlessDefault(fields, "placement_hosts", List.copyOf(vm.placementHosts()));
+        if (vm.restartHosts() != null) {
+            fields.put("restart_hosts", List.copyOf(vm.restartHosts()));
+        }
         return fields;
     }
 
@@ -284,6 +287,7 @@ public final class InstanceJson {
                 Set.copyOf(fields.findTexts("spread_groups")),
                 Strings.nullToEmpty(fields.findText("id")),
                 Set.copyOf(fields.findTexts("placement_hosts")),
+                fields.hasField("restart_hosts") ? Set.copyOf(fields.findTexts("restart_hosts")) : null,
                 /* stoppedRow= */ null);
     }
 
