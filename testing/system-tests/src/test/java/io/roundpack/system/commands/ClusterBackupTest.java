@@ -50,6 +50,7 @@ class ClusterBackupTest extends CommandTestBase {
         Path target = harness.resolvePath("restored");
         try (TestCluster cluster = new TestCluster(harness, 1)) {
             cluster.startMasters();
+            cluster.waitUntilHealthy(0);
             harness.runCommand("cluster", "backup", backup, cluster.getClusterOption());
             byte[] content = Files.readAllBytes(backup);
 

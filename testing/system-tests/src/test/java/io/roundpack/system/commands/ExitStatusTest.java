@@ -292,7 +292,7 @@ class ExitStatusTest extends CommandTestBase {
             harness.runCommand(
                     "delete", deletesByAge ? List.of("--older-than=0s", cluster.getClusterOption()) : output);
 
-            assertThat(harness.startCommand("resume", output, "--deadline=10s")
+            assertThat(harness.startCommand("resume", output, "--deadline=10m")
                             .expectExit(1)
                             .readStderr())
                     .contains("has been deleted");

@@ -5,10 +5,13 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.net.HostAndPort;
+import io.roundpack.api.Backend;
 import io.roundpack.cli.Main;
 import io.roundpack.rpc.CertificateAuthority;
 import io.roundpack.rpc.Role;
 import io.roundpack.runtime.JavaCommand;
+import io.roundpack.service.client.ClusterClient;
+import io.roundpack.system.harness.Conditions;
 import io.roundpack.system.harness.RoundpackProcess;
 import io.roundpack.system.harness.TestCluster;
 import java.io.IOException;
@@ -277,6 +280,10 @@ class LocalClusterCommandTest extends CommandTestBase {
         harness.startCommand("master", "--address", first, "--cluster-file", file, "--data", data, "--create-cluster");
         harness.startCommand(
                 "master", "--address", second, "--cluster", first, "--data", harness.resolvePath("second"));
+        try (ClusterClient client =
+                new Backend.Cluster(List.of(first), harness.resolvePath("home/credentials")).openClient()) {
+            Conditions.waitUntil("both masters", () -> client.isResponding(first) && client.isResponding(second));
+        }
         assertThat(harness.startCommand("cluster", "add-master", second, "--cluster", first)
                         .expectExit(2)
                         .readStderr())
