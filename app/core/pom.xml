@@ -75,7 +75,6 @@
       </plugin>
       <plugin>
         <artifactId>maven-antrun-plugin</artifactId>
-        <version>3.2.0</version>
         <executions>
           <!-- Hashes sources, not class files, so that builds on different JDKs have the same code version. -->
           <execution>

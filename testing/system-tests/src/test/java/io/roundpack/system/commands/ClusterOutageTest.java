@@ -15,6 +15,7 @@ import io.roundpack.runtime.TaskCode;
 import io.roundpack.service.master.MasterNode;
 import io.roundpack.service.master.RunPolicy;
 import io.roundpack.store.replicated.ReplicaOptions;
+import io.roundpack.system.harness.RealTime;
 import io.roundpack.system.harness.RoundpackProcess;
 import io.roundpack.system.harness.TestCluster;
 import java.io.IOException;
@@ -37,6 +38,7 @@ class ClusterOutageTest extends CommandTestBase {
     }
 
     @Test
+    @RealTime
     void withoutAClusterRound0IsOnDiskByTheDeadlineAndTheClusterContinuesIt() throws IOException {
         Instant deadline = Instant.now().plusSeconds(12);
         RoundpackProcess solve = startSolve(output, cluster.getClusterOption(), "--deadline=12s");
@@ -73,6 +75,7 @@ class ClusterOutageTest extends CommandTestBase {
     }
 
     @Test
+    @RealTime
     void aLateResumeDuringAnOutageReturnsRound0AndALaterFetchTheRest() throws IOException {
         cluster.startMasters();
         cluster.startWorker(1);
@@ -92,6 +95,7 @@ class ClusterOutageTest extends CommandTestBase {
         assertThat(resume.readStderr()).contains("the cluster may hold a better one");
         assertThat(HARD_INSTANCE.checkResult(output).get("cause").textValue()).contains("Connection refused");
         cluster.startMasters();
+        var unused = cluster.waitForLeader();
         harness.runCommand("fetch", output);
         assertThat(HARD_INSTANCE.checkResult(output).get("rounds").intValue()).isEqualTo(2);
         harness.runCommand("verify", output);

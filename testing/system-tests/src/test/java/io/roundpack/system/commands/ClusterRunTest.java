@@ -13,6 +13,7 @@ import com.google.common.net.HostAndPort;
 import io.grpc.Deadline;
 import io.roundpack.service.client.ClusterClient;
 import io.roundpack.service.proto.RunMetadata;
+import io.roundpack.system.harness.RealTime;
 import io.roundpack.system.harness.RoundpackProcess;
 import io.roundpack.system.harness.RunOutput;
 import io.roundpack.system.harness.TestCluster;
@@ -142,6 +143,7 @@ class ClusterRunTest extends CommandTestBase {
     }
 
     @Test
+    @RealTime
     void anAttachedClientMeetsTheDeadlineWhileTheClusterHangs() throws IOException {
         Instant deadline = Instant.now().plusSeconds(40);
         RoundpackProcess solve = startSolve(output, cluster.getClusterOption(), "--deadline=40s");

@@ -3,6 +3,7 @@ package io.roundpack.system.commands;
 import static io.roundpack.system.harness.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.roundpack.system.harness.RealTime;
 import io.roundpack.system.harness.RoundpackProcess;
 import io.roundpack.system.harness.RunOutput;
 import java.io.IOException;
@@ -54,6 +55,7 @@ class LocalFaultTest extends CommandTestBase {
     }
 
     @Test
+    @RealTime
     void reportsThatNoSearchRanByTheDeadlineIfEveryWorkerHangs() throws IOException {
         Instant deadline = Instant.now().plusSeconds(10);
         RoundpackProcess solve = startSolve(output, "--deadline=10s");

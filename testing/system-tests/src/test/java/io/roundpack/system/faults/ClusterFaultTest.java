@@ -9,6 +9,7 @@ import io.roundpack.engine.StopReason;
 import io.roundpack.runtime.JavaCommand;
 import io.roundpack.system.harness.Conditions;
 import io.roundpack.system.harness.ProcessHarness;
+import io.roundpack.system.harness.RealTime;
 import io.roundpack.system.harness.RoundpackProcess;
 import io.roundpack.system.harness.TestCluster;
 import java.io.IOException;
@@ -121,6 +122,7 @@ class ClusterFaultTest {
     }
 
     @Test
+    @RealTime
     void outageAcrossTheDeadlineReturnsTheLastAnnouncedRound() throws Exception {
         // The first run warms every process up, so that the outage starts well before the second one's deadline.
         startRuns(1, DISTANT_DEADLINE);
