@@ -30,7 +30,25 @@ votes with `ResultVotes`.
 
 The workers of a local run need no confirmation. They are the command's child processes on its machine, and no other worker can join them.
 
-## What remains
+## A false claim in the search
 
-A faulty worker can still close a subtree falsely during the search. The check then refutes the bound, and the run ends with exit status 1,
-its valid placement and the bound that needs no search. Repeating the refuted task elsewhere would save that night; it was not built.
+A faulty worker can still close a subtree falsely during the search. The check refutes the bound. Up to 0.8.0 the run then ended for good with exit status 1, because the ledger only grows.
+
+| Option | Result |
+|---|---|
+| Deliver the plan with the arithmetic bound, and repeat nothing | Not enough: the example keeps three hosts. It is what remains when the time is over |
+| Repeat only the refuted task | Not built. Later rounds have pruned on its claim, and the check stops at the first false one of a worker that may have made many |
+| Start a new run in the directory | Not built. It loses the incumbent, and a kill could leave a result without its ledger |
+| Revoke on the cluster | Not built. The masters would have to reopen a finished run, and with few workers the faulty one gets the task again |
+| **Append a round that revokes all claims, and search again on the command's machine** | Chosen. The round is round 0 with the present incumbent, so the audit only restarts its state there. That machine is already trusted with the verdict |
+
+The refuted result is published first. So the night has its plan whatever happens to the repetition, and the next result retains its moves. The repetition is an ordinary resume in the open directory.
+
+It costs all of the proof, also its sound part, and a cluster's run continues on one machine's cores. Slurm runs stay on Slurm. A command repeats once, since a fault of the solver itself would recur.
+Releases up to 0.8.0 reject a ledger with a revocation.
+
+## A bound without a verdict
+
+Up to 0.8.0 a result whose check was owed said `optimal`. Stating only the arithmetic bound would have been the least code, but a large night would lose a bound that `verify --full` can still prove,
+and `--max-gap` would reject its plan. So the result keeps the bound, and draws no claim from it: neither `optimal` nor a `no` for `--max-hosts`. The field `proven_lower_bound` marks such a result, by which the checkers
+tell it from one of 0.8.0. A cluster never learns the verdict, so `list` now shows `feasible` with a gap of 0.

@@ -76,7 +76,8 @@ class OutputChecker:
         defect = find_output_defect(self._index.directory, problem, output)
         self._check_rule("The placement and its moves are feasible", defect is None, event, defect)
         gap = result["hosts"] - result["lower_bound"]
-        is_consistent = result["gap"] == gap >= 0 and (result["status"] == "optimal") == (gap == 0)
+        is_optimal = gap == 0 and result["proof_check"] == "passed"
+        is_consistent = result["gap"] == gap >= 0 and (result["status"] == "optimal") == is_optimal
         self._check_rule("Hosts and bound give the gap and the status", is_consistent, event)
         if output in list_new_results(event):
             last_round = output["rounds"][result["rounds"] if is_interim_plan(event, output) else -1]

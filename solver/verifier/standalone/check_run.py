@@ -1082,7 +1082,7 @@ def check_cost(directory, instance, result, costs: HostCosts, active_hosts: set)
 
 
 def check_result(result, host_count, gap, is_complete=True, has_one_unit=True):
-    status = "optimal" if is_complete and not gap else "feasible"
+    status = "optimal" if is_complete and not gap and "proven_lower_bound" not in result else "feasible"
     check_fields(result, {"hosts": host_count, "gap": gap if has_one_unit else None, "status": status})
     bound = result["lower_bound"]
     check_condition(bound <= host_count, f"result.json: lower_bound ({bound}) exceeds hosts ({host_count})")
@@ -1144,7 +1144,12 @@ def check_run(directory):
     print(f"The placement of {len(rows)} VMs on {host_count} hosts is feasible.")
     check_plan(directory, instance, result, rows, restart_loads)
     check_caveat(result, has_unused_room(instance) and result["lower_bound"] > compute_any_size_bound(instance))
-    check_condition(result.get("proof_check") != "failed", "result.json records a failed proof check")
+    if result.get("proof_check") == "failed":
+        check_condition("proven_lower_bound" in result, "result.json records a failed proof check")
+        print("Not checked: the bound that has replaced the refuted one. `roundpack verify` does.")
+        return
+    if result.get("proof_check") == "owed":
+        print("The proof check of the bound is owed, so the result proves no optimum.")
     if instance["source"].get("rounded_resources"):
         print("The next bound is for demands that were rounded up. `roundpack verify` checks that for the exact ones.")
     is_rounded_relaxation = "relaxation" in certificate and instance["source"].get("rounded_resources")
@@ -1206,7 +1211,8 @@ def check_fleet(directory):
         total = sum(each[name] for each in results) if all(name in each for each in results) else None
         check_condition(result.get(name) == total, f"result.json: {name} is not the clusters' sum")
     has_one_unit = len({"cost" in each for each in results}) == 1
-    check_result(result, host_count, sum(each["gap"] for each in results), not refused_names, has_one_unit)
+    is_complete = not refused_names and all(each["status"] == "optimal" for each in results)
+    check_result(result, host_count, sum(each["gap"] for each in results), is_complete, has_one_unit)
     check_caveat(result, any("bound_caveat" in read_json(path / "result.json") for path in clusters.values()))
     for name in refused_names:
         print(f"Cluster {name!r} was refused, and has no plan.")

@@ -66,7 +66,8 @@ public record FleetResult(List<RunResult> clusterResults, SiteLimits limits) {
                 .filter(bound -> getHostCount() > getLowerBound()
                         && countMoves() <= limits.maxMoves().orElseThrow()
                         && clusterResults.stream()
-                                .allMatch(result -> result.getCost().isEmpty()))
+                                .allMatch(result -> result.getCost().isEmpty()
+                                        && !result.bound().isOwed()))
                 .mapToObj(bound ->
                         MoveText.formatLimitBound(listPlans(), limits.maxMoves().orElseThrow(), bound))
                 .findFirst();
@@ -80,7 +81,7 @@ public record FleetResult(List<RunResult> clusterResults, SiteLimits limits) {
     /** Returns the limit on the total gap. A cluster without a gap may still report an earlier limit. */
     public OptionalInt getMaxGap() {
         return clusterResults.stream()
-                .filter(result -> !result.isOptimal())
+                .filter(result -> result.getGap() > 0)
                 .flatMapToInt(result -> result.maxGap().stream())
                 .min();
     }
@@ -104,9 +105,7 @@ public record FleetResult(List<RunResult> clusterResults, SiteLimits limits) {
         return new SiteLimits.Totals(
                 getHostCount(),
                 hasTotalGap() ? getGap() : 0,
-                clusterResults.stream()
-                        .mapToInt(RunResult::getAnySizeLowerBound)
-                        .sum(),
+                clusterResults.stream().mapToInt(RunResult::getProvenLowerBound).sum(),
                 countSpareHosts(),
                 countMoves(),
                 !listRefusedClusters().isEmpty());

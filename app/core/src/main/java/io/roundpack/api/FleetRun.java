@@ -23,6 +23,7 @@ import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.proto.RunFile;
 import io.roundpack.result.Delivery;
 import io.roundpack.result.ResultBuilder;
+import io.roundpack.result.ResultFiles;
 import io.roundpack.service.client.ClusterUnreachableException;
 import io.roundpack.setup.PreparedRun;
 import io.roundpack.setup.RunFiles;
@@ -186,9 +187,9 @@ public final class FleetRun implements Closeable {
                     throw e;
                 } catch (IOException e) {
                     fleet.openFailures.put(cluster, e);
-                    if (fleet.directory.hidesRefutation(runDirectory)) {
-                        fleet.directory.invalidateTotals();
-                    }
+                }
+                if (fleet.directory.hidesRefutation(runDirectory)) {
+                    fleet.directory.invalidateTotals();
                 }
             });
             if (fleet.runs.isEmpty()) {
@@ -377,8 +378,14 @@ public final class FleetRun implements Closeable {
                 if (run.getSetup().client() == null) {
                     run.limitCutoff(queue.createCutoffLimit());
                 }
-                return run.produceResult(
-                        clusterListeners.get(cluster), outputDelay, delivery.getResultFiles(cluster), group);
+                ProgressListener listener = clusterListeners.get(cluster);
+                ResultFiles files = delivery.getResultFiles(cluster);
+                Delivery result = run.produceResult(listener, outputDelay, files, group);
+                if (!run.needsRepetition(result, outputDelay)) {
+                    return result;
+                }
+                delivery.recordResult(cluster, result);
+                return run.repeatSearch(result, listener, outputDelay, files, localWorkers);
             });
             return new FleetResult(
                     runForEachCluster(directory, cluster -> {

@@ -1,5 +1,7 @@
 package io.roundpack.api;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Futures;
 import io.grpc.Deadline;
@@ -89,6 +91,9 @@ public final class Run implements Closeable {
     private UnaryOperator<Deadline> cutoffLimit = UnaryOperator.identity();
     /** Whether tasks have searched for hosts, and for the moves of the last round's incumbent. */
     private volatile boolean hasSearchedPlan;
+
+    /** Searches again in the same directory, after the check has refuted the bound. */
+    private volatile @Nullable Run repetition;
 
     Run(RunSetup setup) {
         this.setup = setup;
@@ -242,12 +247,55 @@ public final class Run implements Closeable {
         try (StagingGroup group = StagingGroup.createForSingleRun()) {
             delivery = produceResult(listener, outputDelay, files, group);
         }
-        RunResult result;
-        try (CpuPermit unused = CpuPermit.acquire(directory, delivery.reported())) {
-            result = files.publishResult(delivery);
+        RunResult result = publishResult(files, delivery);
+        if (needsRepetition(delivery, outputDelay)) {
+            result = publishResult(files, repeatSearch(delivery, listener, outputDelay, files, null));
         }
         awaitListener();
         return addListenerFailure(result);
+    }
+
+    private RunResult publishResult(ResultFiles files, Delivery delivery) throws IOException {
+        try (CpuPermit unused = CpuPermit.acquire(directory, delivery.reported())) {
+            return files.publishResult(delivery);
+        }
+    }
+
+    /** Returns whether the check of {@code delivery} has refuted the bound, and time remains for another search. */
+    boolean needsRepetition(Delivery delivery, OutputDelay outputDelay) {
+        return delivery.reported().stop().reason() == StopReason.REFUTED_BOUND
+                && !isStopRequested()
+                && !createDeadlines(outputDelay.estimatedTime()).search().isExpired();
+    }
+
+    /**
+     * Resumes the run after the published result {@code refuted}, and returns the next one, or {@code refuted} if that search fails.
+     *
+     * @param workers those of a site
+     */
+    Delivery repeatSearch(
+            Delivery refuted,
+            ProgressListener listener,
+            OutputDelay outputDelay,
+            ResultFiles files,
+            @Nullable LocalWorkers workers)
+            throws IOException, InterruptedException {
+        ListenerQueue queue = requireNonNull(listenerQueue);
+        queue.onWarning(refuted.reported().stop().cause() + " The search is repeated.");
+        awaitListener();
+        Run run = new Run(setup.createRepetition());
+        repetition = run;
+        if (workers != null) {
+            run.shareWorkers(workers);
+        }
+        if (isStopRequested()) {
+            return refuted;
+        }
+        try (StagingGroup group = StagingGroup.createForSingleRun()) {
+            Delivery delivery = run.produceResult(listener, outputDelay, files, group);
+            listenerQueue = run.listenerQueue;
+            return delivery.hasFailed() ? refuted : delivery;
+        }
     }
 
     /** Returns {@code result} as failed if the listener has thrown, which may have happened after the search had stopped. */
@@ -374,6 +422,7 @@ public final class Run implements Closeable {
     /** Stops the search, so that {@link #solve} returns the best result so far. Callable from any thread. */
     public void cancel() {
         monitor.requestCancel();
+        cancelRepetition();
     }
 
     /** Like {@link #cancel}, but a cluster that owns the run continues it. */
@@ -382,12 +431,21 @@ public final class Run implements Closeable {
             cancel();
         } else {
             monitor.requestDetach();
+            cancelRepetition();
         }
+    }
+
+    private void cancelRepetition() {
+        Optional.ofNullable(repetition).ifPresent(Run::cancel);
     }
 
     @Override
     public void close() throws IOException {
         pendingOutput.close();
+        Run repeated = repetition;
+        if (repeated != null) {
+            repeated.close();
+        }
         ClusterClient client = setup.client();
         if (client != null) {
             client.close();

@@ -37,6 +37,11 @@ public record CheckedBound(int hostCount, Status status, String defect, Duration
         return isMoveProofOwed ? Status.OWED : Status.PASSED;
     }
 
+    /** Returns whether the verifier has proved the bound on the objective. */
+    public boolean hasPassed() {
+        return status == Status.PASSED;
+    }
+
     /** Returns whether the proof check has left a bound undecided. */
     public boolean isOwed() {
         return status == Status.OWED || isMoveProofOwed;

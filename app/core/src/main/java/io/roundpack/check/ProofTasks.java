@@ -38,7 +38,8 @@ public final class ProofTasks {
         this.openTasks = openTasks;
         String initialVersion =
                 CommitLog.readCodeVersion(run.records().blobs(), run.manifests().get(0));
-        for (Manifest manifest : run.manifests().subList(1, run.manifests().size())) {
+        for (Manifest manifest : run.manifests()
+                .subList(run.getRevocationRound() + 1, run.manifests().size())) {
             Manifest parent = run.manifests().get(manifest.getRound() - 1);
             String codeVersion = parent.getCodeVersion().isEmpty() ? initialVersion : parent.getCodeVersion();
             long closedCount = codeVersion.equals(TaskCode.getVersion()) ? 0 : countClosedSubtrees(manifest);

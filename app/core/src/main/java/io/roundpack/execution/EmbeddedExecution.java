@@ -18,12 +18,14 @@ import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.Stop;
 import io.roundpack.output.proto.RunFile;
 import io.roundpack.result.Finisher;
+import io.roundpack.result.StoredProof;
 import io.roundpack.runtime.CpuContention;
 import io.roundpack.runtime.RunThreads;
 import io.roundpack.runtime.StandbyWorker;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.runtime.WorkerTaskFunction;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -36,6 +38,7 @@ import org.slf4j.LoggerFactory;
 final class EmbeddedExecution implements Execution {
     private static final Logger LOGGER = LoggerFactory.getLogger(EmbeddedExecution.class);
 
+    private final Path directoryPath;
     private final RunFile runFile;
     private final Finisher finisher;
     /** Whether the workers share the cores of this process. */
@@ -55,6 +58,7 @@ final class EmbeddedExecution implements Execution {
             BatchBackend backend,
             double sharingFactor,
             Runnable backendCloser) {
+        this.directoryPath = directory.getPath();
         this.sharingFactor = sharingFactor;
         this.runFile = runFile;
         this.finisher = finisher;
@@ -120,8 +124,12 @@ final class EmbeddedExecution implements Execution {
             LOGGER.info("The slowdown by other processes is {}", (float) factor);
             return factor * sharingFactor;
         });
+        RunOptions options = RunOptions.fromSpec(runFile.getDefinition().getSpec());
+        if (StoredProof.awaitsRevocation(directoryPath)) {
+            driver.revokeProof(options, report -> commitListener.run());
+        }
         RunOutcome outcome = driver.startRun(
-                RunOptions.fromSpec(runFile.getDefinition().getSpec()),
+                options,
                 RunLimits.NONE.withMaxRound(runFile.getMaxRound()).withMaxWorkerSeconds(runFile.getMaxWorkerSeconds()),
                 report -> commitListener.run(),
                 Optional.of(new TimeForecast.Source() {

@@ -122,6 +122,11 @@ public final class RoundLog {
         return getReports();
     }
 
+    /** Accepts further rounds after {@link #finishLog}. */
+    public synchronized void reopenLog() {
+        finished = false;
+    }
+
     public synchronized List<RoundReport> getReports() {
         return List.copyOf(reports);
     }

@@ -6,6 +6,7 @@ import io.roundpack.migration.MoveSummary;
 import io.roundpack.model.ObjectiveUnit;
 import io.roundpack.model.Outcome;
 import io.roundpack.model.Plan;
+import io.roundpack.model.Workload;
 import io.roundpack.planning.ClaimText;
 import io.roundpack.planning.MigrationPhase;
 import io.roundpack.planning.MoveText;
@@ -56,12 +57,12 @@ public record RunResult(
 
     /** Returns whether {@link #maxHosts} hosts suffice, if the run asks that. */
     public Optional<Answer> getAnswer() {
-        return findAnswer(getAnySizeLowerBound());
+        return findAnswer(getProvenLowerBound());
     }
 
     /** Returns the answer for hosts of the planned size, which is all that a search can decide. */
     public Optional<Answer> getPlannedSizeAnswer() {
-        return findAnswer(getLowerBound());
+        return findAnswer(limitToProof(getLowerBound()));
     }
 
     private Optional<Answer> findAnswer(int lowerBound) {
@@ -81,10 +82,18 @@ public record RunResult(
     }
 
     public RunResult withStop(Stop newStop, Duration newWallTime) {
+        return copyResult(bound, newStop, newWallTime);
+    }
+
+    public RunResult withBound(CheckedBound newBound) {
+        return copyResult(newBound, stop, wallTime);
+    }
+
+    private RunResult copyResult(CheckedBound newBound, Stop newStop, Duration newWallTime) {
         return new RunResult(
                 plan,
                 lastRound,
-                bound,
+                newBound,
                 newStop,
                 newWallTime,
                 maxHosts,
@@ -106,7 +115,7 @@ public record RunResult(
         return plan.getHostCount();
     }
 
-    /** Returns a number of hosts that every feasible placement needs. */
+    /** Returns a number of hosts that every feasible placement needs, unless the check of {@link #bound} is owed. */
     public int getLowerBound() {
         return ArithmeticBound.convertToHosts(plan.getWorkload(), bound.hostCount());
     }
@@ -114,6 +123,18 @@ public record RunResult(
     /** Returns a bound that also holds if hosts that are larger than the planned size are filled. */
     public int getAnySizeLowerBound() {
         return ArithmeticBound.limitToAnySize(plan.getWorkload(), getLowerBound());
+    }
+
+    /** As {@link #getAnySizeLowerBound}, but without a passed proof check it is at most the bound that needs no search. */
+    public int getProvenLowerBound() {
+        return limitToProof(getAnySizeLowerBound());
+    }
+
+    private int limitToProof(int hostBound) {
+        Workload workload = plan.getWorkload();
+        return bound.hasPassed()
+                ? hostBound
+                : Math.min(hostBound, ArithmeticBound.convertToHosts(workload, ArithmeticBound.computeBound(workload)));
     }
 
     /** Returns the cost of the hosts of {@link #getHostCount}, if the run minimizes it. */
@@ -171,8 +192,9 @@ public record RunResult(
         return plan.getWorkload().getObjectiveUnit().toScaledInteger(plan.getObjective() - bound.hostCount());
     }
 
+    /** Returns whether the plan meets a bound that the verifier has proved. */
     public boolean isOptimal() {
-        return getGap() == 0;
+        return getGap() == 0 && bound.hasPassed();
     }
 
     /** Returns the limits of this result's claims that a user must know. */

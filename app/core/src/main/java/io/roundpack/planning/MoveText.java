@@ -24,7 +24,7 @@ public final class MoveText {
     private MoveText() {}
 
     /** Returns the summary's lines, with the trade-off of hosts against moves. */
-    static List<String> describeMoves(Plan plan, MoveSummary moves) {
+    static List<String> describeMoves(Plan plan, MoveSummary moves, boolean isBoundProved) {
         int moveCount = plan.listMigrations().size();
         ObjectiveUnit unit = plan.getWorkload().getObjectiveUnit();
         String limit = unit.isCost() ? "this cost" : "this host count" + qualifySize(List.of(plan));
@@ -32,7 +32,7 @@ public final class MoveText {
         lines.add("Migrations: " + moveCount + " in " + PlanCsv.MIGRATIONS_FILE_NAME + " (VMs: " + plan.countMovedVms()
                 + ", steps: " + plan.countSteps()
                 + describeMemory(List.of(plan)).map(text -> ", memory: " + text).orElse("") + "). "
-                + (moveCount == moves.lowerBound()
+                + (moveCount == moves.lowerBound() && isBoundProved
                         ? "That is proven minimal for " + limit + "."
                         : "The lower bound for " + limit + " is " + moves.lowerBound() + "."));
         describeDuration(List.of(plan), moves.limits().schedule()).ifPresent(text -> lines.add("Duration:   " + text));
@@ -59,7 +59,8 @@ public final class MoveText {
         MoveSummary moves = result.moves().orElse(null);
         if (moves == null
                 || moves.objectiveBound().isEmpty()
-                || result.isOptimal()
+                || result.getGap() == 0
+                || result.bound().isOwed()
                 || plan.listMigrations().size() > moves.limits().maxMoves().orElseThrow()) {
             return Optional.empty();
         }

@@ -29,7 +29,7 @@ public final class PlanSummary {
     }
 
     /** Returns the spare hosts, the migrations and the hosts to power off; no lines if the run has none of them. */
-    public static List<String> describePlan(Plan plan, Optional<MoveSummary> moves) {
+    public static List<String> describePlan(Plan plan, Optional<MoveSummary> moves, boolean isBoundProved) {
         Workload workload = plan.getWorkload();
         List<String> lines = new ArrayList<>();
         List<String> keptEmptyHosts = plan.listKeptEmptyHosts();
@@ -65,7 +65,7 @@ public final class PlanSummary {
         lines.add("Hosts to power off: " + describeNames(plan.listHostsToPowerOff()) + "; " + PlanCsv.HOSTS_FILE_NAME
                 + " lists every host");
         lines.add(PlanRisks.describeFailures(List.of(plan)));
-        moves.ifPresent(summary -> lines.addAll(MoveText.describeMoves(plan, summary)));
+        moves.ifPresent(summary -> lines.addAll(MoveText.describeMoves(plan, summary, isBoundProved)));
         return lines;
     }
 

@@ -1,5 +1,6 @@
 package io.roundpack.report;
 
+import io.roundpack.check.CheckedBound;
 import io.roundpack.model.ObjectiveUnit;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Resource;
@@ -27,6 +28,7 @@ public final class ReportHtml {
             int gap,
             @Nullable Costs costs,
             String objectiveName,
+            boolean isBoundOwed,
             boolean smallestSizeOnly,
             boolean hasRisks,
             boolean branched,
@@ -71,7 +73,10 @@ public final class ReportHtml {
                 report,
                 plan,
                 Verdict.judgePlans(
-                        report.outcome(), report.caveats().size(), List.of(plan), plan.getObjective() == lowerBound),
+                        report.outcome(),
+                        report.caveats().size(),
+                        List.of(plan),
+                        plan.getObjective() == lowerBound && report.bound().hasPassed()),
                 Savings.sumPlans(List.of(plan), report.moves()),
                 InputSummary.listIgnoredContent(plan.getWorkload().getSource()),
                 plan.getWorkload().getInputVms().size(),
@@ -87,6 +92,7 @@ public final class ReportHtml {
                                 plan.getWorkload().getInstance().getHostSupply().hasCosts())
                         : null,
                 unit.isCost() ? "Cost" : "Hosts",
+                report.bound().status() == CheckedBound.Status.OWED,
                 plan.getWorkload().describeHostSizes().isPresent(),
                 report.moves().isPresent() || !report.caveats().isEmpty(),
                 lowerBound > report.rootBound().hostCount(),

@@ -2,6 +2,7 @@ package io.roundpack.report;
 
 import static io.roundpack.planning.Counts.sumCounts;
 
+import io.roundpack.check.CheckedBound;
 import io.roundpack.formats.output.SiteIndex;
 import io.roundpack.model.HostAction;
 import io.roundpack.model.Outcome;
@@ -28,6 +29,7 @@ public final class SiteReport {
             @Nullable String cost,
             @Nullable String costBound,
             @Nullable String costExcess,
+            boolean isBoundOwed,
             boolean smallestSizeOnly,
             int moveCount,
             String movedMemory,
@@ -134,6 +136,7 @@ public final class SiteReport {
                                         .orElseThrow())
                                 .toPlainString())
                         .orElse(null),
+                results.stream().anyMatch(result -> result.bound().status() == CheckedBound.Status.OWED),
                 plans.stream()
                         .anyMatch(plan -> plan.getWorkload().describeHostSizes().isPresent()),
                 sumCounts(plans, plan -> plan.listMigrations().size()),

@@ -12,6 +12,7 @@ import io.roundpack.formats.output.PlanCsv;
 import io.roundpack.formats.output.SiteFiles;
 import io.roundpack.migration.DeliveredPlan;
 import io.roundpack.model.BadInputException;
+import io.roundpack.model.Plan;
 import io.roundpack.model.Workload;
 import io.roundpack.output.Json;
 import io.roundpack.output.OutputDirectory;
@@ -27,6 +28,7 @@ import io.roundpack.verifier.ledger.AuditedRun;
 import io.roundpack.verifier.ledger.LedgerAudit;
 import io.roundpack.verifier.output.AuditedOutput;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -99,10 +101,9 @@ public final class ResultAudit {
                 .limit(record.getRound() + 1L)
                 .map(RoundReport::fromManifest)
                 .toList();
+        ResultDecoder decoder = new ResultDecoder(definition, workload, rounds, run.readRefinement(output.manifest()));
         RunResult result;
         try {
-            ResultDecoder decoder =
-                    new ResultDecoder(definition, workload, rounds, run.readRefinement(output.manifest()));
             result = isLegacy
                     ? LegacyResultImporter.decodeAsWritten(directory, decoder, record)
                     : decoder.decodeResult(record);
@@ -111,10 +112,14 @@ public final class ResultAudit {
             throw new VerificationException(e, ResultStore.COPY_FILE_NAME);
         }
         checkCondition(
-                !record.hasBound() || result.stop().reason() != StopReason.OPTIMAL || result.isOptimal(),
+                !record.hasBound() || result.stop().reason() != StopReason.OPTIMAL || result.getGap() == 0,
                 "%s: stop_reason is optimal, but the gap is %d",
                 RESULT_FILE_NAME,
                 result.getGap());
+        checkCondition(
+                !record.getLimitsClaimsToProof() || result.stop().reason() != StopReason.OPTIMAL || result.isOptimal(),
+                "%s: stop_reason is optimal, but the proof check has not passed",
+                RESULT_FILE_NAME);
         Map<String, Object> expected = Json.parseObject(Json.formatDocument(ResultJson.describeResult(
                 new DeliveredResult(record, result), definition, store, PlanCsv.formatPlacement(result.plan()))));
         Map<String, Object> actual = Json.readObject(directory.resolve(RESULT_FILE_NAME));
@@ -134,6 +139,32 @@ public final class ResultAudit {
                     actual.get(name),
                     expected.get(name));
         }
+        if (!isLegacy) {
+            checkTables(directory, result.plan(), output.plan());
+            new SearchAudit(directory, definition, workload, run).checkRecord(record, decoder, result);
+        }
         return record.hasBound();
+    }
+
+    /** The verifier has accepted the tables as a plan, but a resume or an apply would use {@code stored}. */
+    private static void checkTables(Path directory, Plan stored, Plan audited) throws IOException {
+        checkCondition(
+                stored.listMigrations().equals(audited.listMigrations()),
+                "%s differs from the stored result",
+                PlanCsv.MIGRATIONS_FILE_NAME);
+        if (stored.getWorkload().toleratesFailure()) {
+            checkTable(directory, PlanCsv.RESTARTS_FILE_NAME, PlanCsv.formatRestarts(stored));
+        }
+        if (!stored.getWorkload().getUnplannedVms().isEmpty()) {
+            checkTable(directory, PlanCsv.UNPLANNED_FILE_NAME, PlanCsv.formatUnplannedVms(stored));
+        }
+    }
+
+    private static void checkTable(Path directory, String fileName, byte[] expected) throws IOException {
+        checkCondition(
+                PlanCsv.parseTable(Files.readAllBytes(directory.resolve(fileName)))
+                        .equals(PlanCsv.parseTable(expected)),
+                "%s differs from the stored result",
+                fileName);
     }
 }

@@ -144,15 +144,17 @@ public final class ResultBuilder {
         return record.getIndex() > 0
                 && result.result().maxGap().equals(directory.getMaxGap())
                 && record.getManifestId().equals(readManifestId(record.getRound()))
+                && (record.getLimitsClaimsToProof() || result.result().bound().hasPassed())
                 && LegacyRelocations.findDefect(result.result()).isEmpty();
     }
 
     /** Returns the verdict of an earlier command if it still applies to the ledger's bound, {@code lowerBound}. */
-    public Optional<CheckedBound> findEarlierVerdict(int lowerBound) {
-        // The ledger only grows, so a claim that has failed stays in it.
-        return current.map(DeliveredResult::getBound)
-                .filter(bound -> bound.status() == CheckedBound.Status.FAILED
-                        || (bound.status() == CheckedBound.Status.PASSED && bound.hostCount() == lowerBound));
+    public Optional<CheckedBound> findEarlierVerdict(int lowerBound) throws IOException {
+        return current.isPresent()
+                        && StoredProof.awaitsRevocation(current.get(), directory.getStore(), rounds.size() - 1)
+                ? current.map(DeliveredResult::getBound)
+                : current.map(DeliveredResult::getBound)
+                        .filter(bound -> bound.hasPassed() && bound.hostCount() == lowerBound);
     }
 
     /** Returns whether writing {@code stored} again for the end of the search, {@code stop}, would keep its stop. */
@@ -353,6 +355,7 @@ public final class ResultBuilder {
                         && RunOutcomes.isUsableHostSearchMissing(directory.getRunFile(), ownRounds, fewestHostCount))
                 .setHostCount(delivered.plan().getObjective())
                 .setBound(retainProvedBound(DeliveredResult.encodeBound(bound), earlier))
+                .setLimitsClaimsToProof(true)
                 .setPlans(plan.content())
                 .setStatesBoundWithinMaxMoves(delivered.moves().stream()
                         .anyMatch(moves -> moves.limits().maxMoves().isPresent()))
@@ -423,12 +426,30 @@ public final class ResultBuilder {
 
     /** Replaces the stop of the search, which {@code result} has, by one that is true of the result. */
     private Stop selectStop(RunResult result) {
-        if (result.bound().status() == CheckedBound.Status.FAILED) {
-            return new Stop(
-                    StopReason.FAILED, StoredProof.describeDefect(result.bound().defect()));
-        }
-        RoundReport round = result.lastRound();
         Stop stop = result.stop();
+        if (result.bound().status() == CheckedBound.Status.FAILED) {
+            // A false claim can also fail the search, by contradicting a later placement.
+            return stop.isRemoteCancellation()
+                            || directory.getRoundLog().getRejection().isPresent()
+                    ? stop
+                    : new Stop(
+                            StopReason.REFUTED_BOUND,
+                            StoredProof.describeRefutation(result.bound().defect()));
+        }
+        if (stop.reason() == StopReason.UNCHECKED_BOUND) {
+            boolean decidesTarget =
+                    result.maxHosts().isPresent() && !result.lastRound().isOptimal();
+            stop = new Stop(decidesTarget ? StopReason.TARGET_DECIDED : StopReason.OPTIMAL, stop.cause());
+        }
+        stop = limitStopToPlan(result, stop);
+        boolean needsProof = stop.reason() == StopReason.OPTIMAL
+                || (stop.reason() == StopReason.TARGET_DECIDED
+                        && result.getPlannedSizeAnswer().orElseThrow() == RunResult.Answer.UNKNOWN);
+        return needsProof && !result.bound().hasPassed() ? new Stop(StopReason.UNCHECKED_BOUND, stop.cause()) : stop;
+    }
+
+    private Stop limitStopToPlan(RunResult result, Stop stop) {
+        RoundReport round = result.lastRound();
         // A run is optimal only once its migration phase cannot improve the plan, because a resume would continue that.
         boolean isPlanFinal = problem.getMigration().isEmpty()
                 || round.refinement().getFinished()
@@ -438,7 +459,7 @@ public final class ResultBuilder {
         boolean isRefused = stop.reason() == StopReason.FAILED
                 && directory.getRunFile().hasCluster()
                 && !OutputDirectory.wasSubmitted(directory.getPath());
-        if (isPlanFinal && result.isOptimal() && !isRefused) {
+        if (isPlanFinal && result.getGap() == 0 && !isRefused) {
             return new Stop(StopReason.OPTIMAL, stop.cause());
         }
         if (stop.reason() == StopReason.OPTIMAL && !round.isOptimal()) {

@@ -2,6 +2,7 @@ package io.roundpack.result;
 
 import com.google.common.base.Ascii;
 import com.google.common.hash.Hashing;
+import io.roundpack.check.CheckedBound;
 import io.roundpack.engine.RoundReport;
 import io.roundpack.formats.output.SiteFiles;
 import io.roundpack.migration.MovePolicy;
@@ -18,6 +19,7 @@ import io.roundpack.output.Json;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.RoundLog;
 import io.roundpack.output.RunResult;
+import io.roundpack.result.legacy.LegacyOutcomes;
 import io.roundpack.service.proto.RunDefinition;
 import io.roundpack.store.BlobId;
 import io.roundpack.store.RunReader;
@@ -32,7 +34,10 @@ final class ResultJson {
 
     static Map<String, Object> describeResult(
             DeliveredResult delivered, RunDefinition definition, RunReader store, byte[] placement) throws IOException {
-        RunResult result = delivered.result();
+        CheckedBound bound = delivered.result().bound();
+        RunResult result = delivered.record().getLimitsClaimsToProof()
+                ? delivered.result()
+                : LegacyOutcomes.assumePassedCheck(delivered.result());
         RoundReport round = result.lastRound();
         Workload workload = result.plan().getWorkload();
         Map<String, Object> fields = new LinkedHashMap<>();
@@ -44,15 +49,18 @@ final class ResultJson {
         fields.put("hosts", result.getHostCount());
         fields.put("lower_bound", result.getLowerBound());
         result.getCost().ifPresent(cost -> fields.put("cost", cost));
-        result.getCostLowerBound().ifPresent(bound -> fields.put("cost_lower_bound", bound));
+        result.getCostLowerBound().ifPresent(cost -> fields.put("cost_lower_bound", cost));
         fields.put("gap", result.getGap());
         if (delivered.record().getStatesBoundWithinMaxMoves()) {
-            result.getLowerBoundWithinMaxMoves().ifPresent(bound -> fields.put("lower_bound_within_max_moves", bound));
+            result.getLowerBoundWithinMaxMoves().ifPresent(count -> fields.put("lower_bound_within_max_moves", count));
             result.getCostLowerBoundWithinMaxMoves()
-                    .ifPresent(bound -> fields.put("cost_lower_bound_within_max_moves", bound));
+                    .ifPresent(cost -> fields.put("cost_lower_bound_within_max_moves", cost));
         }
         result.maxGap().ifPresent(maxGap -> fields.put("max_gap", maxGap));
-        fields.put("proof_check", Ascii.toLowerCase(result.bound().status().name()));
+        fields.put("proof_check", Ascii.toLowerCase(bound.status().name()));
+        if (!result.bound().hasPassed()) {
+            fields.put(SiteFiles.PROVEN_BOUND_FIELD, result.getProvenLowerBound());
+        }
         workload.describeHostSizes().ifPresent(text -> {
             fields.put("bound_caveat", text);
             fields.put(SiteFiles.ANY_SIZE_BOUND_FIELD, result.getAnySizeLowerBound());
@@ -69,7 +77,7 @@ final class ResultJson {
         if (result.moves().isPresent()) {
             fields.put(
                     "migrations_proof_check",
-                    Ascii.toLowerCase(result.bound().getMoveStatus().name()));
+                    Ascii.toLowerCase(bound.getMoveStatus().name()));
         }
         result.migrationPhase().ifPresent(phase -> fields.put("migration_phase", Ascii.toLowerCase(phase.name())));
         if (!result.inputDefect().isEmpty()) {

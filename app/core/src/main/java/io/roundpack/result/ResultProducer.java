@@ -104,19 +104,20 @@ public final class ResultProducer {
         AuditedRun auditedRun = snapshot.auditedRun();
         RoundReport round = rounds.get(rounds.size() - 1);
         ResultBuilder builder = new ResultBuilder(directory, workload, rounds);
+        Optional<CheckedBound> earlierVerdict = builder.findEarlierVerdict(round.lowerBound());
         try (CpuPermit unused = acquirePermit();
                 BoundCheck check = new BoundCheck(
                         workload,
                         auditedRun,
                         round.lowerBound(),
-                        builder.findEarlierVerdict(round.lowerBound()).isPresent(),
+                        earlierVerdict.isPresent(),
                         new EarlyProofCheck(),
                         ProofBudget.forDeadline(Duration.ZERO, 1, Duration.ZERO),
                         Optional.empty())) {
             return builder.buildResult(
                     prepareShortestPlan(builder, round),
                     new Stop(StopReason.DEADLINE),
-                    check.awaitBound(() -> true),
+                    earlierVerdict.filter(bound -> !bound.hasPassed()).orElseGet(() -> check.awaitBound(() -> true)),
                     measureWallTime(round));
         }
     }

@@ -50,6 +50,14 @@ public final class ResultStore {
         }
     }
 
+    /** Returns the record with {@code index}, which is at least 1, unless its file is lost. */
+    static Optional<ResultRecord> findRecord(Path directory, int index) throws IOException {
+        Path file = getFile(directory, index);
+        return Files.exists(file)
+                ? Optional.of(ChecksummedFiles.readMessage(file, ResultRecord.parser()))
+                : Optional.empty();
+    }
+
     /** Returns the verdict on the bound of the current result. */
     static Optional<CheckedBound> readBound(Path directory) throws IOException {
         return readRecord(directory).filter(ResultRecord::hasBound).map(DeliveredResult::getBound);

@@ -131,7 +131,7 @@ public final class StagedFinisher implements Finisher {
         Delivery selected = stager.selectResult(
                 () -> {
                     Delivery delivery = builder.buildResult();
-                    hasFailed.compareAndSet(false, delivery.hasFailed());
+                    hasFailed.compareAndSet(false, delivery.hasFailed() || delivery.refutesBound());
                     finalDelivery.set(delivery);
                     return files.prepareFiles(delivery);
                 },
@@ -147,7 +147,9 @@ public final class StagedFinisher implements Finisher {
     }
 
     private Delivery restateResult(Delivery staged, Stop stop) throws IOException {
-        return staged.hasFailed() ? staged : files.restateFiles(staged, producer.restateResult(staged, stop));
+        return staged.hasFailed() || staged.refutesBound()
+                ? staged
+                : files.restateFiles(staged, producer.restateResult(staged, stop));
     }
 
     private static boolean isPlainDeadline(Stop stop) {

@@ -1,10 +1,13 @@
 package io.roundpack.result;
 
 import io.roundpack.check.CheckedBound;
+import io.roundpack.engine.CommittedRun;
 import io.roundpack.output.DirectoryStatus;
 import io.roundpack.output.OutputDirectory;
+import io.roundpack.output.proto.ResultRecord;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.store.DirectoryRunStore;
+import io.roundpack.store.RunReader;
 import io.roundpack.verifier.VerificationException;
 import io.roundpack.verifier.ledger.LedgerAudit;
 import java.io.IOException;
@@ -24,13 +27,8 @@ public final class StoredProof {
         }
     }
 
-    /** Explains a failed proof check, or a ledger of another build that the audit rejects, as release 0.1.0 could commit. */
+    /** Explains a ledger of another build that the audit rejects, as release 0.1.0 could commit. */
     public static Optional<String> findDefect(Path directory, DirectoryStatus status) throws IOException {
-        Optional<CheckedBound> failure =
-                ResultStore.readBound(directory).filter(bound -> bound.status() == CheckedBound.Status.FAILED);
-        if (failure.isPresent()) {
-            return Optional.of(describeDefect(failure.get().defect()));
-        }
         String codeVersion = status.runFile().getDefinition().getSpec().getCodeVersion();
         if (status.lastRound().isEmpty() || codeVersion.equals(TaskCode.getVersion())) {
             return Optional.empty();
@@ -51,7 +49,27 @@ public final class StoredProof {
                 .isPresent();
     }
 
-    static String describeDefect(String defect) {
+    /** Returns whether the last round in {@code directory} still has a claim that the check of its result has refuted. */
+    public static boolean awaitsRevocation(Path directory) throws IOException {
+        if (!isRefuted(directory)) {
+            return false;
+        }
+        RunReader store = DirectoryRunStore.openReadOnly(directory.resolve(OutputDirectory.STORE_NAME));
+        return awaitsRevocation(ResultStore.readRecord(directory).orElseThrow(), store, store.countCommits() - 1);
+    }
+
+    /** Returns whether {@code round} of {@code store} still has a claim that the check of {@code record} has refuted. */
+    static boolean awaitsRevocation(ResultRecord record, RunReader store, int round) throws IOException {
+        return DeliveredResult.getBound(record).status() == CheckedBound.Status.FAILED
+                && new CommittedRun(store).readManifest(round).getRevocationRound() <= record.getRound();
+    }
+
+    static String describeRefutation(String defect) {
+        return "The verifier has refuted the search's bound (" + defect
+                + "), so a worker may be faulty. The plan does not depend on that bound.";
+    }
+
+    private static String describeDefect(String defect) {
         return "The verifier rejects the stored lower bound (" + defect
                 + "). The placement does not depend on it. To get a proven bound, solve the input again.";
     }

@@ -56,12 +56,7 @@ public record VerifiedResult(String id, RunResult result, long seed) {
             }
             AuditedOutput output = ledger.auditPlanFiles();
             var unused = ResultAudit.auditResult(directory, ledger.store(), ledger.run(), output);
-            VerifiedResult verified =
-                    decodeResult(definition, output.plan().getWorkload(), ledger, output.manifest(), record);
-            VerificationException.checkCondition(
-                    verified.result.plan().listMigrations().equals(output.plan().listMigrations()),
-                    "migrations.csv differs from the stored result");
-            return verified;
+            return decodeResult(definition, output.plan().getWorkload(), ledger, output.manifest(), record);
         } catch (VerificationException e) {
             throw new IOException("Verification of " + directory + " failed: " + e.getMessage(), e);
         }

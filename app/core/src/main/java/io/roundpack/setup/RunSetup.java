@@ -169,7 +169,8 @@ public record RunSetup(
         DirectoryStatus status = DirectoryStatus.readStatus(outputDirectory);
         RunDefinition definition = status.runFile().getDefinition();
         StoredProof.checkResumable(outputDirectory, status);
-        Backend backend = options.backendSelector().selectBackend(Backend.readSettings(status.runFile()));
+        Backend selected = options.backendSelector().selectBackend(Backend.readSettings(status.runFile()));
+        Backend backend = StoredProof.awaitsRevocation(outputDirectory) ? selectRepetitionBackend(selected) : selected;
         if (backend instanceof Backend.Cluster && !status.runFile().hasCluster()) {
             throw new BadInputException("The run in " + outputDirectory + " is not owned by a cluster, so it cannot be"
                     + " resumed on one.");
@@ -231,6 +232,35 @@ public record RunSetup(
         });
     }
 
+    /** A cluster keeps the refuted claim in its run, and any of its workers may be the faulty one. */
+    private static Backend selectRepetitionBackend(Backend backend) {
+        return backend instanceof Backend.Cluster ? Backend.createDefault() : backend;
+    }
+
+    /** Returns the setup of a resume in the same open directory, after a result that has refuted the bound. */
+    public RunSetup createRepetition() throws IOException {
+        Backend newBackend = selectRepetitionBackend(backend);
+        RunFile newRunFile = newBackend
+                .writeSettings(directory.getRunFile().toBuilder())
+                .clearUnsentChanges()
+                .build();
+        directory.writeRunFile(newRunFile);
+        directory.getRoundLog().reopenLog();
+        long nowNanos = System.nanoTime();
+        return new RunSetup(
+                workload,
+                newRunFile,
+                newBackend,
+                StartMode.RESUME,
+                nowNanos,
+                startUnixMillis + NANOSECONDS.toMillis(nowNanos - startNanos),
+                connectDeadline,
+                null,
+                directory,
+                writeTime,
+                null);
+    }
+
     /** A deadline that has passed can no longer be missed. */
     private static Duration selectRemovalTimeout(RunFile runFile) {
         Duration remainingTime = Duration.ofMillis(runFile.getDeadlineUnixMillis() - System.currentTimeMillis());
@@ -244,7 +274,8 @@ public record RunSetup(
                 || stop.reason() == StopReason.TARGET_DECIDED
                 || stop.reason() == StopReason.STALLED
                 || stop.reason() == StopReason.MAX_MOVES
-                || stop.reason() == StopReason.EXISTING_HOSTS;
+                || stop.reason() == StopReason.EXISTING_HOSTS
+                || stop.reason() == StopReason.UNCHECKED_BOUND;
     }
 
     /** A resume in another directory of the run may have extended it. Keeps the deadline if the cluster does not respond. */

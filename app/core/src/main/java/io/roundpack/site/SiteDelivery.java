@@ -138,16 +138,7 @@ public final class SiteDelivery {
         try {
             return runForEachCluster(directory, queue, cluster -> {
                 Delivery delivery = task.runTask(cluster);
-                finishedResults.put(cluster, delivery.delivered());
-                if (delivery.refutesBound()) {
-                    // No file may state a refuted bound while the other clusters still search, or after they fail.
-                    directory.invalidateTotals();
-                }
-                if (!hadTotals || delivery.refutesBound() || !ResultFiles.hasHadResult(runPaths.get(cluster))) {
-                    try (CpuPermit unused = CpuPermit.acquire(getRunDirectory(cluster), delivery.reported())) {
-                        getResultFiles(cluster).publishResult(delivery);
-                    }
-                }
+                recordResult(cluster, delivery);
                 return delivery;
             });
         } catch (BadInputException e) {
@@ -158,6 +149,20 @@ public final class SiteDelivery {
             throw explainFailure(new IOException(e.getMessage(), e));
         } catch (IOException e) {
             throw explainFailure(e);
+        }
+    }
+
+    /** Publishes the result of one cluster at once, unless the totals still describe its earlier one. */
+    public void recordResult(int cluster, Delivery delivery) throws IOException {
+        finishedResults.put(cluster, delivery.delivered());
+        if (delivery.refutesBound()) {
+            // No file may state a refuted bound while the other clusters still search, or after they fail.
+            directory.invalidateTotals();
+        }
+        if (!hadTotals || delivery.refutesBound() || !ResultFiles.hasHadResult(runPaths.get(cluster))) {
+            try (CpuPermit unused = CpuPermit.acquire(getRunDirectory(cluster), delivery.reported())) {
+                getResultFiles(cluster).publishResult(delivery);
+            }
         }
     }
 

@@ -129,7 +129,7 @@ class ReportBrowserTest {
                 outcome,
                 plan,
                 Optional.of(MOVES).filter(moves -> plan.getWorkload().hasCurrentHosts()),
-                CheckedBound.createUnchecked(lowerBound),
+                new CheckedBound(lowerBound, CheckedBound.Status.PASSED, "", Duration.ZERO, false),
                 caveats,
                 rootBound,
                 rounds,

@@ -155,6 +155,13 @@ public final class RoundLoop implements Closeable {
         return Blob.of(content);
     }
 
+    /** Commits a round that revokes all claims so far, and drops the refinement with its certificates. */
+    void revokeProof() throws IOException {
+        restartsRefinement = false;
+        state = executor.commitRoundWithoutTasks(
+                RoundMerger.createRevocationRound(state, problem, checker, options.planning()));
+    }
+
     /** Plans the next round, whose job may run while the last commit is still being written. */
     public DriverStep planStep() throws IOException {
         // A refinement that has begun ends first, so that an interruption does not change the rounds.

@@ -95,6 +95,13 @@ public final class RunDriver {
         return loop.planStep();
     }
 
+    /** Commits a round that keeps only the incumbent, so that {@link #startRun} repeats a search whose claims were refuted. */
+    public void revokeProof(RunOptions options, Consumer<RoundReport> listener) throws IOException {
+        try (RoundLoop loop = new RoundLoop(environment, options, RunLimits.NONE, listener, cancellation)) {
+            loop.revokeProof();
+        }
+    }
+
     /** Like {@link #startRun}, with the options that round 0 stored. */
     public RunOutcome resumeRun(RunLimits limits, Consumer<RoundReport> listener)
             throws IOException, InterruptedException {

@@ -126,7 +126,8 @@ final class RunPresenter {
         printReportPath(directory);
         printLine((StopText.isFinal(result.stop().reason()) ? "To verify:    " : "To resume:    ")
                 + StopText.suggestCommand(result.stop().reason(), /* deadlinePassed= */ false, directory));
-        PlanSummary.describePlan(result.plan(), result.moves()).forEach(this::printLine);
+        PlanSummary.describePlan(result.plan(), result.moves(), !result.bound().isOwed())
+                .forEach(this::printLine);
         reportProblems(result, directory, "");
         reportExcessGap(result.getGap(), result.maxGap(), directory);
         return reportOutcome(result.getOutcome());

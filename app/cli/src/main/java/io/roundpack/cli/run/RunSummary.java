@@ -128,11 +128,15 @@ record RunSummary(
         if (local.stop.isEmpty() || local.lastRound.isEmpty() || !local.lastRound.equals(lastRound)) {
             return this;
         }
-        Optional<Stop> limited = stop.map(value -> value.limitClaim(
-                lastRound.orElseThrow(),
-                local.hostCount.orElseThrow(),
-                local.bound.orElseThrow().hostCount(),
-                local.stop.orElseThrow().reason() != StopReason.EXISTING_HOSTS));
+        StopReason localReason = local.stop.get().reason();
+        boolean isUnproven = localReason == StopReason.UNCHECKED_BOUND || localReason == StopReason.REFUTED_BOUND;
+        Optional<Stop> limited = stop.map(value -> isUnproven && !value.isRemoteCancellation()
+                ? local.stop.orElseThrow()
+                : value.limitClaim(
+                        lastRound.orElseThrow(),
+                        local.hostCount.orElseThrow(),
+                        local.bound.orElseThrow().hostCount(),
+                        localReason != StopReason.EXISTING_HOSTS));
         return new RunSummary(
                 runId,
                 active,
@@ -176,6 +180,12 @@ record RunSummary(
                 || stop.reason() == StopReason.EXISTING_HOSTS;
     }
 
+    /** A cluster reports why its search has ended, and does not learn the verdict of the proof check. */
+    private boolean isUncheckedOptimum() {
+        return stop.filter(value -> value.reason() == StopReason.OPTIMAL).isPresent()
+                && bound.filter(CheckedBound::hasPassed).isEmpty();
+    }
+
     String getState() {
         if (stop.isEmpty()) {
             return active ? "running" : "interrupted";
@@ -189,7 +199,9 @@ record RunSummary(
                     STALLED,
                     MAX_MOVES,
                     EXISTING_HOSTS,
-                    ROUNDED_DEMANDS -> "finished";
+                    ROUNDED_DEMANDS,
+                    UNCHECKED_BOUND,
+                    REFUTED_BOUND -> "finished";
             case CANCELLED -> "cancelled";
             case DEADLINE_WITHOUT_SEARCH, TASKS_FAILED, FAILED -> "failed";
             case CLUSTER_UNREACHABLE, DETACHED -> "interrupted";
@@ -214,12 +226,13 @@ record RunSummary(
             fields.put("cause", "The search has ended. The plan is selected when the result is written.");
         } else {
             stop.ifPresent(value -> fields.put("stop_reason", value.formatReason()));
-            fields.put("cause", cause);
+            fields.put(
+                    "cause", isUncheckedOptimum() ? StopText.explainStop(new Stop(StopReason.UNCHECKED_BOUND)) : cause);
         }
         lastRound.ifPresent(round -> {
             int lowerBound = bound.orElseThrow().hostCount();
             hostCount.ifPresent(count -> {
-                fields.put("status", count == lowerBound ? "optimal" : "feasible");
+                fields.put("status", count == lowerBound && bound.orElseThrow().hasPassed() ? "optimal" : "feasible");
                 fields.put(unit.objective().formatName(), unit.toNumber(count));
             });
             fields.put(unit.getBoundField(), unit.toNumber(lowerBound));

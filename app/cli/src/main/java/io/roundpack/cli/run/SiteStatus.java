@@ -1,5 +1,6 @@
 package io.roundpack.cli.run;
 
+import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
 import io.roundpack.formats.output.InstanceJson;
 import io.roundpack.formats.output.SiteFiles;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -93,7 +95,9 @@ final class SiteStatus {
         fields.keySet().retainAll(List.of("state", "stop_reason", "cause", "remaining_seconds"));
         boolean hasPlans = runFields.stream().allMatch(run -> run.containsKey("gap"));
         if (hasPlans) {
-            fields.put("status", sumField(runFields, "gap").signum() == 0 ? "optimal" : "feasible");
+            fields.put(
+                    "status",
+                    runFields.stream().allMatch(run -> "optimal".equals(run.get("status"))) ? "optimal" : "feasible");
         }
         Stream.of("hosts", "lower_bound", "cost", "cost_lower_bound", "gap")
                 .filter(name -> runFields.stream().allMatch(run -> run.containsKey(name)))
@@ -104,7 +108,11 @@ final class SiteStatus {
         if (hasPlans) {
             fields.put(
                     "proof_check",
-                    runFields.stream().allMatch(run -> "passed".equals(run.get("proof_check"))) ? "passed" : "owed");
+                    Ascii.toLowerCase(Collections.max(runs.stream()
+                                    .map(run ->
+                                            run.summary().bound().orElseThrow().status())
+                                    .toList())
+                            .name()));
         }
 
         if (runFields.stream().anyMatch(run -> run.containsKey(RunSummary.CAVEAT_FIELD))) {

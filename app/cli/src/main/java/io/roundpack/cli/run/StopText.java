@@ -33,6 +33,8 @@ final class StopText {
                 "A placement on fewer hosts is known, but every plan that was found for it needs a host that does not exist,"
                         + " or the storage of stopped VMs.";
             case ROUNDED_DEMANDS -> "The search has ended, but its bound is proven only for the rounded demands.";
+            case UNCHECKED_BOUND -> "The search has ended, but the verifier has not checked its bound.";
+            case REFUTED_BOUND -> stop.cause() + " Resume the run to repeat the search.";
             case CANCELLED ->
                 (stop.isRemoteCancellation() ? stop.cause() : "The run was cancelled.")
                         + " This is the best result so far.";
@@ -51,7 +53,7 @@ final class StopText {
     static boolean isAbnormal(Stop stop) {
         return stop.isLateOutput()
                 || switch (stop.reason()) {
-                    case DEADLINE_WITHOUT_SEARCH, TASKS_FAILED, FAILED, CLUSTER_UNREACHABLE -> true;
+                    case DEADLINE_WITHOUT_SEARCH, TASKS_FAILED, FAILED, CLUSTER_UNREACHABLE, REFUTED_BOUND -> true;
                     case CANCELLED -> stop.isRemoteCancellation();
                     case DETACHED -> stop.equals(Stop.INCOMPLETE_COPY);
                     case OPTIMAL,
@@ -62,7 +64,8 @@ final class StopText {
                             STALLED,
                             MAX_MOVES,
                             EXISTING_HOSTS,
-                            ROUNDED_DEMANDS -> false;
+                            ROUNDED_DEMANDS,
+                            UNCHECKED_BOUND -> false;
                 };
     }
 
@@ -73,7 +76,8 @@ final class StopText {
                 || reason == StopReason.STALLED
                 || reason == StopReason.MAX_MOVES
                 || reason == StopReason.EXISTING_HOSTS
-                || reason == StopReason.ROUNDED_DEMANDS;
+                || reason == StopReason.ROUNDED_DEMANDS
+                || reason == StopReason.UNCHECKED_BOUND;
     }
 
     static String suggestCommand(StopReason reason, boolean deadlinePassed, Path directory) {

@@ -19,6 +19,7 @@ import io.roundpack.output.OutputDirectory;
 import io.roundpack.planning.ClaimText;
 import io.roundpack.result.ResultAudit;
 import io.roundpack.result.ResultLedger;
+import io.roundpack.result.StoredProof;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.service.client.ClusterClient;
 import io.roundpack.store.AtomicFiles;
@@ -170,8 +171,15 @@ public final class VerifyCommand implements Callable<Integer> {
                         e, "lower_bound (" + lowerBound + ") is not proven for the exact demands");
             }
         }
-        boolean needsSearch = run.needsSearch();
-        if (needsSearch) {
+        boolean isRefuted = StoredProof.isRefuted(runDirectory);
+        boolean isOwed = !full
+                && "owed"
+                        .equals(Json.readObject(runDirectory.resolve(SiteFiles.RESULT_FILE_NAME))
+                                .get("proof_check"));
+        boolean needsSearch = !isRefuted && run.needsSearch();
+        if (isRefuted) {
+            Console.printLine("The search's bound was refuted, so the result states only bounds that need no search.");
+        } else if (needsSearch) {
             String claims = "price certificates in the ledger: "
                     + run.listPriceBounds().size() + ", closed packing subtrees: " + run.closedSubtreeCount();
             if (full) {
@@ -180,7 +188,9 @@ public final class VerifyCommand implements Callable<Integer> {
                 printFormatted("Not checked without --full: the searches behind the bounds (%s).", claims);
             }
         }
-        checkMoveClaims(run, output);
+        if (!isRefuted) {
+            checkMoveClaims(run, output);
+        }
         printLimitBound(runDirectory, workload.getObjectiveUnit());
         int objective = output.plan().getObjective();
         ObjectiveUnit unit = workload.getObjectiveUnit();
@@ -188,7 +198,9 @@ public final class VerifyCommand implements Callable<Integer> {
                 "Verified: %s, lower bound %s, %s%s%s. The bound %s.",
                 ClaimText.describeObjective(workload, objective),
                 unit.formatQuantity(lowerBound),
-                objective == lowerBound ? "optimal" : "gap " + unit.toScaledInteger(objective - lowerBound),
+                objective == lowerBound && !(isOwed && needsSearch)
+                        ? "optimal"
+                        : "gap " + unit.toScaledInteger(objective - lowerBound),
                 dependsOnRounding && !coversExactDemands ? " for the rounded demands" : "",
                 ArithmeticBound.limitToAnySize(workload, lowerBound) < lowerBound ? " for the smallest host size" : "",
                 needsSearch && !full

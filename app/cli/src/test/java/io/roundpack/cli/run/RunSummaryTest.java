@@ -39,7 +39,15 @@ class RunSummaryTest {
                 .doesNotContainKeys("status", "hosts", "gap", "stop_reason");
         status.getLastManifestBuilder().getRefinementBuilder().setCompletedRoundCount(1);
         assertThat(RunSummary.fromCluster(status.build()).toFields())
-                .containsAllEntriesOf(Map.of("status", "optimal", "hosts", 8, "stop_reason", "optimal"));
+                .containsAllEntriesOf(Map.of("gap", 0, "hosts", 8, "stop_reason", "optimal"));
+    }
+
+    @Test
+    void aClusterCallsNoBoundProven() {
+        Map<String, Object> fields = RunSummary.fromCluster(status.build()).toFields();
+
+        assertThat(fields).containsAllEntriesOf(Map.of("status", "feasible", "gap", 0, "proof_check", "owed"));
+        assertThat(fields.get("cause")).asString().doesNotContain("proven");
     }
 
     @Test

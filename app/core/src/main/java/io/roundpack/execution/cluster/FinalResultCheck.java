@@ -20,7 +20,7 @@ public record FinalResultCheck(RunSetup setup, RunDeadlines deadlines, ProgressL
     /** Returns whether no round can follow {@code result}.  */
     public boolean confirmResult(RunResult result) throws IOException {
         return switch (result.stop().reason()) {
-            case OPTIMAL, TARGET_DECIDED, STALLED, MAX_MOVES, EXISTING_HOSTS -> {
+            case OPTIMAL, TARGET_DECIDED, STALLED, MAX_MOVES, EXISTING_HOSTS, UNCHECKED_BOUND -> {
                 if (!applyBackend(setup.runFile()).equals(setup.runFile())) {
                     var unused = synchronizeRun("The new --cluster or --credentials are not stored. ");
                 }

@@ -242,7 +242,7 @@ public final class LegacyResultImporter {
         expected.remove(SiteFiles.RESULT_ID_FIELD);
         expected.remove("estimated_seconds");
         if (!actual.containsKey(SiteFiles.ANY_SIZE_BOUND_FIELD)) {
-            expectPlannedSizeAnswer(result, expected);
+            expectPlannedSizeAnswer(LegacyOutcomes.assumePassedCheck(result), expected);
         }
         if (!stored.hasBound()) {
             expected.keySet().retainAll(actual.keySet());

@@ -39,6 +39,9 @@ public final class SiteFiles {
     /** Present beside bound_caveat, except in a result of a release up to 0.3.0. */
     public static final String ANY_SIZE_BOUND_FIELD = "lower_bound_any_size";
 
+    /** Present unless proof_check is passed, except in a result of a release up to 0.8.0. */
+    public static final String PROVEN_BOUND_FIELD = "proven_lower_bound";
+
     /** The tables that are joined, if the clusters have them. */
     public static final List<String> TABLE_FILE_NAMES = List.of(
             PlanCsv.PLACEMENT_FILE_NAME,
@@ -88,6 +91,7 @@ public final class SiteFiles {
     private static final List<String> RESUMABLE_STOP_REASONS = List.of(
             "failed",
             "tasks_failed",
+            "refuted_bound",
             "deadline_without_search",
             "cluster_unreachable",
             "detached",
@@ -279,6 +283,9 @@ public final class SiteFiles {
         if (results.stream().anyMatch(result -> result.hasField(ANY_SIZE_BOUND_FIELD))) {
             total.put(ANY_SIZE_BOUND_FIELD, sumAnySizeBounds(results));
         }
+        if (results.stream().anyMatch(result -> result.hasField(PROVEN_BOUND_FIELD))) {
+            total.put(PROVEN_BOUND_FIELD, sumProvenBounds(results));
+        }
         // Releases up to 0.7.0 ranked only optimal below the other reasons.
         Comparator<String> order = hasIds ? STOP_REASON_ORDER : Comparator.comparing("optimal"::equals);
         JsonFields worstStop = results.stream()
@@ -317,6 +324,14 @@ public final class SiteFiles {
                 .sum();
     }
 
+    private static int sumProvenBounds(List<JsonFields> results) {
+        return results.stream()
+                .mapToInt(result -> result.hasField(PROVEN_BOUND_FIELD)
+                        ? result.findCount(PROVEN_BOUND_FIELD)
+                        : sumAnySizeBounds(List.of(result)))
+                .sum();
+    }
+
     /** A result of a release before 0.3.0 has no outcome. One without a gap keeps an earlier max_gap. */
     private static void putOutcome(List<JsonFields> results, SiteIndex index, Map<String, Object> total) {
         if (results.stream().allMatch(result -> result.hasField("outcome"))) {
@@ -328,7 +343,7 @@ public final class SiteFiles {
             SiteLimits.Totals totals = new SiteLimits.Totals(
                     sums.findCount("hosts"),
                     sums.findCount("gap"),
-                    sumAnySizeBounds(results),
+                    sumProvenBounds(results),
                     sums.findCount("spare_hosts"),
                     sums.findCount("migrations"),
                     !index.listRefusedClusters().isEmpty());

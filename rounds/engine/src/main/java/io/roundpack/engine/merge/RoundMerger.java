@@ -96,11 +96,41 @@ public final class RoundMerger {
     public static MergedRound createInitialRound(
             SearchProblem problem, CertificateChecker checker, PlanningOptions options) {
         InitialState initial = problem.createInitialState();
+        problem.checkSolution(initial.state().incumbent());
+        return startProof(0, initial, 1, RoundLedger.newBuilder(), checker, options);
+    }
+
+    /** Returns the round that revokes all claims up to {@code previous}. It is round 0 with the present incumbent and no hints. */
+    public static MergedRound createRevocationRound(
+            RoundState previous, SearchProblem problem, CertificateChecker checker, PlanningOptions options) {
+        int round = previous.round() + 1;
+        RoundLedger.Builder ledger = RoundLedger.newBuilder();
+        ProofUpdate revoked =
+                new ProofUpdate(round, previous.proof(), previous.proof().frontier(), ledger);
+        revoked.abandonTrees(revoked.summarizeFrontier().boundTrees());
+        InitialState initial = problem.createInitialState();
+        SearchState search =
+                new SearchState(previous.search().incumbent(), initial.state().lowerBound(), ByteString.EMPTY);
+        return startProof(
+                round,
+                new InitialState(search, initial.boundCertificate()),
+                previous.proof().nextTreeId(),
+                ledger,
+                checker,
+                options);
+    }
+
+    private static MergedRound startProof(
+            int round,
+            InitialState initial,
+            int nextTreeId,
+            RoundLedger.Builder ledger,
+            CertificateChecker checker,
+            PlanningOptions options) {
         Solution incumbent = initial.state().incumbent();
-        problem.checkSolution(incumbent);
         NodeCertificate certificate =
                 TreeRecords.encodeCertificate(List.of(), initial.state().lowerBound(), initial.boundCertificate());
-        if (!new CertificateFilter(checker, 0).acceptCertificate(certificate)) {
+        if (!new CertificateFilter(checker, round).acceptCertificate(certificate)) {
             certificate = checker.createTrivialCertificate();
         }
         int bound = certificate.getBound();
@@ -110,13 +140,13 @@ public final class RoundMerger {
                 bound,
                 incumbent.objective());
 
-        RoundLedger.Builder ledger = RoundLedger.newBuilder().setInitialBound(certificate);
+        ledger.setInitialBound(certificate);
         ProofState start = new ProofState(
-                Frontier.createInitial(), List.of(), List.of(new ProvenBound(0, TreePath.ROOT, bound)), 1);
-        ProofUpdate proof = new ProofUpdate(0, start, start.frontier(), ledger);
+                Frontier.createInitial(), List.of(), List.of(new ProvenBound(0, TreePath.ROOT, bound)), nextTreeId);
+        ProofUpdate proof = new ProofUpdate(round, start, start.frontier(), ledger);
         proof.pruneNodes(incumbent.objective());
         RoundState state = new RoundState(
-                0,
+                round,
                 new SearchState(incumbent, bound, initial.state().hints()),
                 proof.buildState(),
                 certificate,

@@ -172,9 +172,13 @@ public final class CommitLog {
     public PreparedCommit prepareCommit(MergedRound round, RoundTimings timings) throws IOException {
         Set<Blob> blobs = new LinkedHashSet<>();
         RoundState state = round.state();
+        boolean startsProof = round.ledger().hasInitialBound();
         Manifest.Builder builder = buildManifest(state, round.ledger(), round.getTaskCount(), blobs)
+                .setRevocationRound(startsProof ? state.round() : lastManifest.getRevocationRound())
                 .addAllTaskKinds(round.taskKinds())
-                .setEstimates(round.estimates().map(CommitLog::encodeEstimates).orElse(lastManifest.getEstimates()))
+                .setEstimates(round.estimates()
+                        .map(CommitLog::encodeEstimates)
+                        .orElse(startsProof ? EstimatesRecord.getDefaultInstance() : lastManifest.getEstimates()))
                 .setCertificatesChecked(isEmpty() || lastManifest.getCertificatesChecked())
                 .setTimings(timings);
         if (!lastManifest.getCodeVersion().isEmpty() || needsUpgrade()) {
@@ -184,7 +188,9 @@ public final class CommitLog {
         if (round.refinement().isPresent()) {
             blobs.add(round.refinement().get().content());
             builder.setRefinement(round.refinement().get().record());
-        } else if (lastManifest.hasRefinement() && builder.getIncumbent().equals(lastManifest.getIncumbent())) {
+        } else if (!startsProof
+                && lastManifest.hasRefinement()
+                && builder.getIncumbent().equals(lastManifest.getIncumbent())) {
             builder.setRefinement(lastManifest.getRefinement().toBuilder().clearOwnRound());
         }
         Manifest manifest = builder.setStateDigest(computeStateDigest(builder)).build();

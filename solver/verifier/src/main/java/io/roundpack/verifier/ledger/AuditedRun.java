@@ -24,7 +24,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
- * A run whose records are consistent. The lower bound of each manifest holds if the stored bounds and the bounds of the
+ * A run whose records are consistent. The lower bound of each manifest since the last revocation holds if the stored bounds and the bounds of the
  * closed subtrees are true, which {@link ProofChecker} decides.
  *
  * @param closedSubtreeCount the subtrees of the main tree that tasks closed
@@ -53,6 +53,11 @@ public record AuditedRun(
 
     public List<StoredBound> listPriceBounds() {
         return storedBounds.stream().filter(StoredBound::needsSearch).toList();
+    }
+
+    /** Returns the last round that has revoked the claims of the earlier ones, or 0. */
+    public int getRevocationRound() {
+        return manifests.get(manifests.size() - 1).getRevocationRound();
     }
 
     /** Returns whether any claim is open. */
@@ -118,7 +123,8 @@ public record AuditedRun(
 
     /** Returns tasks that together decide all open claims. It reads one ledger at a time. */
     public Iterator<ProofTask> iterateProofTasks() {
-        Iterator<Integer> rounds = IntStream.range(1, manifests.size()).iterator();
+        Iterator<Integer> rounds =
+                IntStream.range(getRevocationRound() + 1, manifests.size()).iterator();
         return Iterators.concat(
                 Iterators.concat(Iterators.transform(rounds, this::iterateClosingTasks)),
                 Iterators.concat(Iterators.transform(listPriceBounds().iterator(), ProofShards::iterateShards)),

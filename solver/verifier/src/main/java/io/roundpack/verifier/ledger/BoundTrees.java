@@ -87,6 +87,14 @@ final class BoundTrees {
         return provenTrees;
     }
 
+    /** Checks that no tree is open after {@code round}, and keeps all of them from pruning a node. */
+    void revokeTrees(int round) {
+        for (Tree tree : trees) {
+            checkCondition(tree.endRound <= round, "tree %d is open after a revocation", tree.record.getTreeId());
+            tree.isProven = false;
+        }
+    }
+
     /** Returns a tree that opened no later and ended no earlier than {@code round}. */
     Tree getLiveTree(int treeId, int round) {
         Tree tree = getTree(treeId);

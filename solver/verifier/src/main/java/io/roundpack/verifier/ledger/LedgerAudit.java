@@ -47,7 +47,7 @@ public final class LedgerAudit {
     private final List<StoredBound> storedBounds = new ArrayList<>();
 
     private final Map<Integer, Long> openCounts = new TreeMap<>();
-    private final NodeBounds provenBounds = new NodeBounds();
+    private NodeBounds provenBounds = new NodeBounds();
     private @Nullable PackingRules parsedRules;
     private int auditedCount;
     private int rootCertificateBound;
@@ -94,11 +94,25 @@ public final class LedgerAudit {
                 .map(Commit::manifestId)
                 .forEach(manifestIds::add);
         checkCondition(!manifestIds.isEmpty(), "the store holds no committed round");
-        checkRounds(streamRounds(), this::readManifest);
+        checkRounds(IntStream.range(auditedCount, manifestIds.size()), this::readManifest);
         PackingRules rules = parsedRules != null
                 ? parsedRules
                 : records.readRules(manifests.get(0).getSpec());
         parsedRules = rules;
+        while (auditedCount < manifests.size()) {
+            auditProofRounds(rules);
+        }
+        return new AuditedRun(records, rules, manifests, manifestIds, storedBounds, closedSubtreeCount, List.of());
+    }
+
+    /** Audits the rounds of {@link #streamRounds}. */
+    private void auditProofRounds(PackingRules rules) throws IOException {
+        if (startsProof(auditedCount)) {
+            storedBounds.clear();
+            openCounts.clear();
+            provenBounds = new NodeBounds();
+            closedSubtreeCount = 0;
+        }
         List<List<StoredBound>> newBounds = new ArrayList<>();
         checkRounds(streamRounds(), round -> {
             int firstIndex = storedBounds.size();
@@ -120,12 +134,22 @@ public final class LedgerAudit {
             checkLowerBound(round, newBounds.get(round - auditedCount));
         });
         checkRounds(streamRounds(), round -> checkRootCertificate(round, rules));
-        auditedCount = manifestIds.size();
-        return new AuditedRun(records, rules, manifests, manifestIds, storedBounds, closedSubtreeCount, List.of());
+        auditedCount += (int) streamRounds().count();
     }
 
+    /** Returns the rounds that are not audited yet, up to the next revocation. */
     private IntStream streamRounds() {
-        return IntStream.range(auditedCount, manifestIds.size());
+        return IntStream.range(
+                auditedCount,
+                IntStream.range(auditedCount + 1, manifests.size())
+                        .filter(this::startsProof)
+                        .findFirst()
+                        .orElse(manifests.size()));
+    }
+
+    /** Returns whether {@code round} is round 0 or a revocation. */
+    private boolean startsProof(int round) {
+        return manifests.get(round).getRevocationRound() == round;
     }
 
     private static void checkRounds(IntStream rounds, RoundCheck check) throws IOException {
@@ -170,7 +194,7 @@ public final class LedgerAudit {
     private void applyLedger(int round, PackingRules rules) throws IOException {
         Manifest manifest = manifests.get(round);
         RoundLedger ledger = readLedger(round);
-        if (round == 0) {
+        if (startsProof(round)) {
             ManifestChain.checkProblemFormat(manifest, rules.getInstance().getHostSupply());
             checkValue("task_count", manifest.getTaskCount(), 0);
             checkValue("the depth of initial_bound", ledger.getInitialBound().getNodeCount(), 0);
@@ -186,6 +210,9 @@ public final class LedgerAudit {
                     checkTree(rules, tree.record).isPresent(),
                     ProofShards.estimateNodeCount(tree),
                     List.copyOf(tree.closedSubtrees)));
+        }
+        if (startsProof(round)) {
+            boundTrees.revokeTrees(round);
         }
         for (int treeId : ledger.getPruningTreeIdsList()) {
             int bound = treeId == INITIAL_BOUND_ID
@@ -203,7 +230,7 @@ public final class LedgerAudit {
     /** No lower bound depends on this copy, but root-prices.json publishes it, so it must be true as well. */
     private void checkRootCertificate(int round, PackingRules rules) throws IOException {
         BlobReference reference = manifests.get(round).getRootCertificate();
-        if (round == 0 || !reference.equals(getPreviousManifest(round).getRootCertificate())) {
+        if (startsProof(round) || !reference.equals(getPreviousManifest(round).getRootCertificate())) {
             addRootCertificate(reference, rules);
         }
         checkRootBound(rootCertificateBound, manifests.get(round));
@@ -247,7 +274,10 @@ public final class LedgerAudit {
     private Map<Integer, Long> checkCoverage(int round) throws IOException {
         return new RoundCoverage(records, boundTrees, round)
                 .checkRound(
-                        getPreviousManifest(round).getFrontierList(),
+                        startsProof(round),
+                        startsProof(round)
+                                ? List.of()
+                                : getPreviousManifest(round).getFrontierList(),
                         readLedger(round),
                         manifests.get(round).getFrontierList());
     }

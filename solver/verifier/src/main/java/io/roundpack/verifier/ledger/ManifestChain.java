@@ -37,6 +37,9 @@ final class ManifestChain {
                 manifest.getFormatVersion(),
                 isOldRun ? oldFormatVersion : HOST_SUPPLY_FORMAT_VERSION);
         checkValue("round", manifest.getRound(), round);
+        if (manifest.getRevocationRound() != round) {
+            checkValue("revocation_round", manifest.getRevocationRound(), previous.getRevocationRound());
+        }
         checkCondition(
                 manifest.getParentSha256().equals(previousSha256),
                 "parent_sha256 is not the hash of the previous manifest");

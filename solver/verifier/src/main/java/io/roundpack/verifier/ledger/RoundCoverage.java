@@ -35,9 +35,10 @@ final class RoundCoverage {
     }
 
     /** Checks the round, and returns the change in the number of open subtrees by tree id. */
-    Map<Integer, Long> checkRound(List<BlobReference> oldFrontier, RoundLedger ledger, List<BlobReference> newFrontier)
+    Map<Integer, Long> checkRound(
+            boolean startsProof, List<BlobReference> oldFrontier, RoundLedger ledger, List<BlobReference> newFrontier)
             throws IOException {
-        if (round == 0) {
+        if (startsProof) {
             getChange(MAIN_TREE_ID).consumed.addPath(List.of());
         }
         ledger.getOpenedTreesList()

@@ -7,6 +7,7 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.roundpack.formats.output.InstanceJson;
 import io.roundpack.formats.output.PlanCsv;
+import io.roundpack.formats.output.SiteFiles;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Instance;
 import io.roundpack.model.ObjectiveUnit;
@@ -36,7 +37,7 @@ import java.util.stream.Stream;
  *
  * @param plan the content of placement.csv and migrations.csv
  * @param manifest the round that result.json describes
- * @param lowerBound the bound on the objective in result.json. It is below the manifest's only if demands were rounded.
+ * @param lowerBound the bound on the objective in result.json. It is below the manifest's only if demands were rounded or a claim was refuted.
  */
 public record AuditedOutput(Plan plan, Manifest manifest, int lowerBound) {
     private static final String RESULT_FILE_NAME = "result.json";
@@ -62,10 +63,15 @@ public record AuditedOutput(Plan plan, Manifest manifest, int lowerBound) {
         byte[] instanceJson = readFile(directory, InstanceJson.FILE_NAME);
         byte[] placementCsv = readFile(directory, PlanCsv.PLACEMENT_FILE_NAME);
         checkCondition(
-                !"failed".equals(result.fields().get("proof_check")),
+                !isRefuted(result) || result.hasField(SiteFiles.PROVEN_BOUND_FIELD),
                 "%s records a failed proof check: %s",
                 RESULT_FILE_NAME,
                 result.fields().get("cause"));
+        checkCondition(
+                isRefuted(result) || round >= run.getRevocationRound(),
+                "%s rests on claims that round %d has revoked",
+                RESULT_FILE_NAME,
+                run.getRevocationRound());
         Plan plan = parsePlan(directory, instanceJson, placementCsv);
         ObjectiveUnit unit = plan.getWorkload().getObjectiveUnit();
         AuditedOutput output =
@@ -93,11 +99,18 @@ public record AuditedOutput(Plan plan, Manifest manifest, int lowerBound) {
         // A release before 0.3.0 read no certificate, although a later leader may have stored some.
         MoveBoundCheck bounds = new MoveBoundCheck(
                 output.plan.getWorkload(),
-                result.hasField("proof_check") ? run.readRefinement(output.manifest) : ByteString.EMPTY);
+                result.hasField("proof_check") && !isRefuted(result)
+                        ? run.readRefinement(output.manifest)
+                        : ByteString.EMPTY);
         return new AuditedOutput(
                 PlanAudit.auditFiles(directory, result, output.plan, requiresOrder, bounds),
                 output.manifest,
                 output.lowerBound);
+    }
+
+    /** Returns whether the result states only bounds that need no search, because a claim of the ledger is false. */
+    private static boolean isRefuted(JsonRecord result) {
+        return "failed".equals(result.fields().get("proof_check"));
     }
 
     static byte[] readFile(Path directory, String fileName) throws IOException {
@@ -148,7 +161,7 @@ public record AuditedOutput(Plan plan, Manifest manifest, int lowerBound) {
         // The migration phase may save a host, and spends hosts only for a limit or a price of moves, or for a
         // plan that the existing hosts can execute beside their stopped VMs.
         checkCondition(
-                objective >= manifest.getLowerBound()
+                objective >= (isRefuted(result) ? lowerBound : manifest.getLowerBound())
                         && (objective <= manifest.getIncumbentObjective()
                                 || !plan.getWorkload().canAddHosts()
                                 || plan.getWorkload().getUnplannedVms().stream()
@@ -172,13 +185,16 @@ public record AuditedOutput(Plan plan, Manifest manifest, int lowerBound) {
                 && run.manifests().stream()
                         .limit(manifest.getRound())
                         .anyMatch(earlier -> earlier.getLowerBound() == lowerBound);
-        if (lowerBound != limitedBound && !isEarlierBound) {
+        if (isRefuted(result)) {
+            result.checkObjective(unit.getBoundField(), unit, ArithmeticBound.computeBound(plan.getWorkload()));
+        } else if (lowerBound != limitedBound && !isEarlierBound) {
             result.checkObjective(unit.getBoundField(), unit, manifest.getLowerBound());
         }
         checkCommittedState(result, manifest);
         result.checkField("gap", gap);
         result.checkField("spare_hosts", plan.getWorkload().getSpareHostCount());
-        result.checkField("status", gap == 0 ? "optimal" : "feasible");
+        result.checkField(
+                "status", gap == 0 && !result.hasField(SiteFiles.PROVEN_BOUND_FIELD) ? "optimal" : "feasible");
     }
 
     private void checkDerivedFiles(Path directory, AuditedRun run) throws IOException {

@@ -1,11 +1,11 @@
 package io.roundpack.system.commands;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
-import io.roundpack.api.Backend;
+import io.roundpack.api.FleetRun;
 import io.roundpack.api.Run;
 import io.roundpack.api.SolveOptions;
 import io.roundpack.batch.TaskFunction;
@@ -23,16 +23,18 @@ import io.roundpack.model.Outcome;
 import io.roundpack.model.Workload;
 import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.output.RunResult;
+import io.roundpack.result.VerifiedResult;
 import io.roundpack.rpc.Credentials;
 import io.roundpack.runtime.WorkerTaskFunction;
 import io.roundpack.store.BlobId;
 import io.roundpack.store.BlobReader;
 import io.roundpack.store.DirectoryRunStore;
-import io.roundpack.system.harness.ExpectedFailure;
+import io.roundpack.verifier.ledger.AuditedRun;
 import io.roundpack.verifier.ledger.LedgerAudit;
 import io.roundpack.verifier.proto.ProofResult;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,6 +50,7 @@ class FaultyWorkerTest extends InProcessMasterTestBase {
     /** The bound of four hosts needs a search. */
     private static final String PRICED_INPUT = "name,cpu\na,6\nb,6\nc,7\nd,7\n";
 
+    private static final InputOptions HOST = InputOptions.forHost(Map.of("cpu", "10"));
     private static final Duration TIME_LIMIT = Duration.ofMinutes(5);
 
     private final List<Worker> workers = new ArrayList<>();
@@ -103,31 +106,64 @@ class FaultyWorkerTest extends InProcessMasterTestBase {
     }
 
     @Test
-    void aFalseOptimumFailsTheProofCheck() throws Exception {
+    void aFalseOptimumFailsTheProofCheckAndAResumeRepeatsTheSearch() throws Exception {
         startWorker("faulty", new FaultyFunction(new WorkerTaskFunction(), true));
         startWorker("faulty", new FaultyFunction(new WorkerTaskFunction(), true));
+        String runId;
+        try (Run run = createRun(TIGHT_INPUT)) {
+            run.submit();
+            runId = run.getId();
+        }
+        await().atMost(TIME_LIMIT).until(() -> client.getRunStatus(runId).hasStop());
 
-        RunResult result = solveInput(TIGHT_INPUT);
+        RunResult result = Run.fetch(cluster.getBackend(), runId, output.directory());
 
         assertThat(result.bound().status()).isEqualTo(CheckedBound.Status.FAILED);
         assertThat(result.bound().hostCount()).isEqualTo(2);
+        assertThat(result.getOutcome()).isEqualTo(Outcome.EXECUTABLE);
+        assertThat(VerifiedResult.readResult(output.directory()).result().getHostCount())
+                .isEqualTo(3);
         assertThatIOException().isThrownBy(() -> readProofTasks().checkInJobs(client::runJob, TIME_LIMIT));
+        try (Run run = Run.open(output.directory(), new SolveOptions())) {
+            checkOptimum(run.solve(round -> {}));
+        }
+        harness.runCommand("verify", output, "--full");
     }
 
     @Test
-    @ExpectedFailure("a refuted task must be repeated")
     void soundWorkersRepeatATaskWhoseClaimWasRefuted() throws Exception {
         startWorker("faulty", new FaultyFunction(new WorkerTaskFunction(), true));
-        assertThat(solveInput(TIGHT_INPUT).bound().status()).isEqualTo(CheckedBound.Status.FAILED);
 
-        assertThatCode(() -> {
-                    try (Run run =
-                            Run.open(output.directory(), new SolveOptions().setBackend(Backend.createDefault()))) {
-                        assertThat(run.solve(round -> {}).getOutcome()).isEqualTo(Outcome.EXECUTABLE);
-                    }
-                })
-                .as("a refuted task must be repeated")
-                .doesNotThrowAnyException();
+        checkOptimum(solveInput(TIGHT_INPUT));
+
+        assertThat(readLedger().getRevocationRound()).isPositive();
+        harness.runCommand("verify", output, "--full");
+    }
+
+    @Test
+    void eachClusterOfASiteRepeatsItsRefutedSearch() throws Exception {
+        startWorker("faulty", new FaultyFunction(new WorkerTaskFunction(), true));
+        String rows = TIGHT_INPUT.substring(TIGHT_INPUT.indexOf('\n') + 1);
+        Path file = Files.writeString(
+                harness.resolvePath("vms.csv"),
+                "name,cpu,cluster\n" + rows.replace("\n", ",x\n")
+                        + rows.replace(",", "2,").replace("\n", ",y\n"));
+
+        try (FleetRun fleet =
+                FleetRun.create(WorkloadReader.readFleet(file, HOST), output.directory(), createRunOptions())) {
+            assertThat(fleet.solve(name -> round -> {}).clusterResults())
+                    .hasSize(2)
+                    .allSatisfy(FaultyWorkerTest::checkOptimum);
+        }
+
+        assertThat(output.readResult().get("status").textValue()).isEqualTo("optimal");
+        harness.runCommand("verify", output, "--full");
+    }
+
+    private static void checkOptimum(RunResult result) {
+        assertThat(result.getOutcome()).isEqualTo(Outcome.EXECUTABLE);
+        assertThat(result.getHostCount()).isEqualTo(2);
+        assertThat(result.isOptimal()).isTrue();
     }
 
     @Test
@@ -153,18 +189,27 @@ class FaultyWorkerTest extends InProcessMasterTestBase {
         cluster.waitUntilHealthy(workers.size());
     }
 
+    private SolveOptions createRunOptions() {
+        return new SolveOptions().setBackend(cluster.getBackend()).setWorkerCount(2);
+    }
+
+    private Run createRun(String input) throws IOException {
+        Workload workload = WorkloadReader.readWorkload(Files.writeString(harness.resolvePath("vms.csv"), input), HOST);
+        return Run.create(workload, output.directory(), createRunOptions());
+    }
+
     private RunResult solveInput(String input) throws Exception {
-        Workload workload = WorkloadReader.readWorkload(
-                Files.writeString(harness.resolvePath("vms.csv"), input), InputOptions.forHost(Map.of("cpu", "10")));
-        SolveOptions options =
-                new SolveOptions().setBackend(cluster.getBackend()).setWorkerCount(2);
-        try (Run run = Run.create(workload, output.directory(), options)) {
+        try (Run run = createRun(input)) {
             return run.solve(round -> {});
         }
     }
 
+    private AuditedRun readLedger() throws IOException {
+        return LedgerAudit.auditRun(
+                DirectoryRunStore.openReadOnly(output.directory().resolve("store")));
+    }
+
     private ProofTasks readProofTasks() throws IOException {
-        return new ProofTasks(LedgerAudit.auditRun(
-                DirectoryRunStore.openReadOnly(output.directory().resolve("store"))));
+        return new ProofTasks(readLedger());
     }
 }

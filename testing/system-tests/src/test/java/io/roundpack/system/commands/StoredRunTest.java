@@ -87,7 +87,7 @@ class StoredRunTest extends CommandTestBase {
 
         assertThat(readFields(output.readRounds().get(11))).containsExactly(15, 14, 2, 23);
         assertThat(readFields(output.readRounds().get(12))).containsExactly(15, 14, 0, 23);
-        assertThat(harness.runCommand("verify", output).readStdout()).contains("15 hosts, lower bound 15, optimal");
+        assertThat(harness.runCommand("verify", output).readStdout()).contains("15 hosts, lower bound 15, gap 0");
         assertThat(harness.startCommand("verify", output, "--full")
                         .expectExit(1)
                         .readStderr())

@@ -120,14 +120,14 @@ class MoveProofTest {
     }
 
     @Test
-    void aBoundAboveAPlanFailsTheRunAndKeepsThePlan() throws Exception {
+    void aBoundAboveAPlanIsRefutedAndKeepsThePlan() throws Exception {
         LocalRun run = commitRounds(TRUE_LEAF.replace("2000]", "1000]"));
 
         assertThat(run.writeResult(CheckedBound.createUnchecked(2)).stop().reason())
-                .isEqualTo(StopReason.FAILED);
+                .isEqualTo(StopReason.REFUTED_BOUND);
 
         assertThat(readFields(run)).containsExactly("2", "1", "failed", "failed");
-        assertThatThrownBy(run::auditFiles).hasMessageContaining("records a failed proof check");
+        run.auditFiles();
         Path file = run.directory().resolve("result.json");
         Files.writeString(file, Files.readString(file).replace("\"failed\"", "\"passed\""));
         assertThatThrownBy(run::auditFiles).hasMessageContaining("claims 3 moves, but the placement moves 2 VMs");

@@ -35,6 +35,7 @@ import io.roundpack.model.Workload;
 import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.RunResult;
+import io.roundpack.output.proto.RunFile;
 import io.roundpack.packing.PackingProblem;
 import io.roundpack.records.packing.BoundCertificate;
 import io.roundpack.records.packing.PlacementRecord;
@@ -53,6 +54,7 @@ import io.roundpack.search.Solution;
 import io.roundpack.search.WorkBudget;
 import io.roundpack.store.DirectoryRunStore;
 import io.roundpack.store.InMemoryRunStore;
+import io.roundpack.system.harness.ProcessHarness;
 import io.roundpack.verifier.VerificationException;
 import io.roundpack.verifier.ledger.AuditedRun;
 import io.roundpack.verifier.ledger.LedgerAudit;
@@ -160,13 +162,32 @@ class ResultCheckTest {
 
     @ParameterizedTest
     @ValueSource(longs = {0, 180})
-    void aFalseOptimumFailsTheRunAndKeepsThePlacement(long elapsedSeconds) throws Exception {
+    void aFalseOptimumIsSearchedAgain(long elapsedSeconds) throws Exception {
         LocalRun run = LocalRun.readInput(parent, TIGHT_INPUT, HOST);
         run.commitRounds(createFalseProver(0, 0, 1, 1, 1, 2), 0);
 
         RunResult result = run.resumeRun(new SolveOptions().setElapsedTime(Duration.ofSeconds(elapsedSeconds)));
 
-        assertThat(result.stop().reason()).isEqualTo(StopReason.FAILED);
+        assertThat(result.isOptimal()).isTrue();
+        assertThat(result.getHostCount()).isEqualTo(2);
+        assertThat(run.auditLedger().getRevocationRound()).isEqualTo(1);
+        run.auditFiles();
+    }
+
+    @Test
+    void aFalseOptimumWithoutTimeLeftKeepsAnExecutablePlacement() throws Exception {
+        LocalRun run = LocalRun.readInput(parent, TIGHT_INPUT, HOST);
+        run.commitRounds(createFalseProver(0, 0, 1, 1, 1, 2), 0);
+
+        RunFile expired = OutputDirectory.readRunFile(run.directory()).toBuilder()
+                .setDeadlineUnixMillis(1)
+                .build();
+        OutputDirectory.openRun(run.directory(), expired).close();
+
+        RunResult result = run.resumeRun();
+
+        assertThat(result.stop().reason()).isEqualTo(StopReason.REFUTED_BOUND);
+        assertThat(result.getOutcome()).isEqualTo(Outcome.EXECUTABLE);
         JsonNode json = run.readResult();
         assertThat(Stream.of("status", "hosts", "lower_bound", "proof_check")
                         .map(name -> json.get(name).asText()))
@@ -174,8 +195,14 @@ class ResultCheckTest {
         assertThat(run.readReport())
                 .contains("Why at least 2 hosts", "Proof check: Failed")
                 .doesNotContain("exhaustive");
-        assertThatThrownBy(run::auditFiles).hasMessageContaining("records a failed proof check");
-        assertThatThrownBy(run::resumeRun).hasMessageContaining("rejects the stored lower bound");
+        try (ProcessHarness harness = new ProcessHarness(parent)) {
+            assertThat(harness.runCommand("verify", run.directory(), "--full").readStdout())
+                    .contains("3 hosts, lower bound 2, gap 1");
+        }
+        assertThat(run.resumeRun(new SolveOptions().setDeadline(Duration.ofHours(1)))
+                        .getHostCount())
+                .isEqualTo(2);
+        run.auditFiles();
     }
 
     @Test

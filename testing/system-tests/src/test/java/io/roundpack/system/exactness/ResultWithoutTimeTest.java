@@ -2,6 +2,7 @@ package io.roundpack.system.exactness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.roundpack.api.Run;
 import io.roundpack.api.SolveOptions;
 import io.roundpack.check.CheckedBound;
@@ -19,15 +20,17 @@ import io.roundpack.result.ResultBuilder;
 import io.roundpack.result.ResultFiles;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.store.DirectoryRunStore;
-import io.roundpack.system.harness.ExpectedFailure;
 import io.roundpack.system.harness.ProcessHarness;
 import io.roundpack.system.harness.StoredResults;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -87,7 +90,7 @@ class ResultWithoutTimeTest {
         assertThat(run.writeResult(CheckedBound.createUnchecked(first.getLowerBound()))
                         .stop()
                         .reason())
-                .isEqualTo(StopReason.OPTIMAL);
+                .isEqualTo(StopReason.UNCHECKED_BOUND);
         Path placement = run.directory().resolve("placement.csv");
         byte[] expectedPlacement = Files.readAllBytes(placement);
 
@@ -104,16 +107,62 @@ class ResultWithoutTimeTest {
     }
 
     @Test
-    @ExpectedFailure("an unchecked bound must not be called optimal")
     void aBoundWhoseCheckIsOwedProvesNoOptimum(@TempDir Path parent) throws Exception {
         LocalRun run = LocalRun.readInput(parent, "name,cpu\na,6\nb,6\nc,7\nd,7\n", Map.of("cpu", "10"));
         RunResult first = run.solveRun(new SolveOptions());
 
         RunResult result = run.writeResult(CheckedBound.createUnchecked(first.getLowerBound()));
 
-        assertThat(result.bound().isOwed() && result.isOptimal())
-                .as("an unchecked bound must not be called optimal")
-                .isFalse();
+        assertThat(result.isOptimal()).isFalse();
+        assertThat(readFields(run, "outcome", "status", "stop_reason", "lower_bound", "proven_lower_bound"))
+                .containsExactly("executable", "feasible", "unchecked_bound", "4", "3");
+        assertThat(run.readReport()).doesNotContain("proven optimal", "proven lower bound");
+        run.auditFiles();
+        try (ProcessHarness harness = new ProcessHarness(parent)) {
+            assertThat(harness.runCommand("verify", run.directory()).readStdout())
+                    .doesNotContain("optimal");
+        }
+        run.resumeRun();
+        assertThat(readFields(run, "status", "stop_reason", "proven_lower_bound"))
+                .containsExactly("optimal", "optimal", "");
+    }
+
+    @Test
+    void aBoundWhoseCheckIsOwedAnswersNoLimitOnHosts(@TempDir Path parent) throws Exception {
+        LocalRun run = LocalRun.readInput(parent, "name,cpu\na,6\nb,6\nc,7\nd,7\n", Map.of("cpu", "10"));
+        assertThat(run.solveRun(new SolveOptions().setMaxHosts(3)).getOutcome())
+                .isEqualTo(Outcome.MAX_HOSTS_INSUFFICIENT);
+
+        assertThat(run.writeResult(CheckedBound.createUnchecked(4)).getOutcome())
+                .isEqualTo(Outcome.MAX_HOSTS_UNKNOWN);
+
+        run.auditFiles();
+        assertThat(run.resumeRun().getOutcome()).isEqualTo(Outcome.MAX_HOSTS_INSUFFICIENT);
+    }
+
+    @Test
+    void anOwedOptimumOfAnEarlierReleaseVerifiesAndIsRestated(@TempDir Path parent) throws Exception {
+        LocalRun run = LocalRun.readInput(parent, "name,cpu\na,6\nb,6\nc,7\nd,7\n", Map.of("cpu", "10"));
+        run.solveRun(new SolveOptions());
+        StoredResults.forgeResult(
+                run.directory(),
+                record -> record.clearLimitsClaimsToProof().getBoundBuilder().setStatus("OWED"));
+        assertThat(readFields(run, "status", "proof_check")).containsExactly("optimal", "owed");
+        run.auditFiles();
+
+        assertThat(StoredResults.reviseResult(run.directory(), OptionalInt.empty())
+                        .stop()
+                        .reason())
+                .isEqualTo(StopReason.UNCHECKED_BOUND);
+
+        assertThat(readFields(run, "status", "proof_check")).containsExactly("feasible", "owed");
+    }
+
+    private static List<String> readFields(LocalRun run, String... names) throws IOException {
+        return Stream.of(names)
+                .map(run.readResult()::path)
+                .map(JsonNode::asText)
+                .toList();
     }
 
     @Test

@@ -66,6 +66,15 @@ public final class StoredResults {
         }
     }
 
+    /** As {@link #editRecord}, and then writes all files for the changed record, with their hashes. */
+    public static void forgeResult(Path directory, Consumer<ResultRecord.Builder> edit) throws IOException {
+        editRecord(directory, edit);
+        var unused = openResults(
+                directory,
+                (builder, files) ->
+                        files.publishResult(Delivery.of(builder.readResult().orElseThrow())));
+    }
+
     /** Returns the records in store/, oldest first. */
     public static List<Path> listRecordFiles(Path directory) throws IOException {
         return MoreFiles.listFiles(directory.resolve("store")).stream()

@@ -79,7 +79,8 @@ public final class TestInstance {
         int gap = loadByHost.size() - result.get("lower_bound").intValue();
         assertThat(result.get("hosts").intValue()).isEqualTo(loadByHost.size());
         assertThat(result.get("gap").intValue()).isEqualTo(gap).isNotNegative();
-        assertThat(result.get("status").textValue()).isEqualTo(gap == 0 ? "optimal" : "feasible");
+        assertThat(result.get("status").textValue())
+                .isEqualTo(gap == 0 && !result.has("proven_lower_bound") ? "optimal" : "feasible");
         return result;
     }
 }
