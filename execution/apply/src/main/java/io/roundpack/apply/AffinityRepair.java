@@ -20,7 +20,7 @@ record AffinityRepair(HostClusterState state, History history, MoveCheck check) 
 
     /**
      * Returns moves that may start together, or none. No member may be migrating. A host that keeps its headroom and the spread
-     * groups is preferred, and then one that needs no move of an abandoned VM.
+     * groups is preferred, and then one that needs no move of an abandoned VM. A host on which a move has failed comes last.
      */
     List<PlannedMove> selectMoves(List<VmRow> members) {
         List<List<PlannedMove>> candidates = members.stream()
@@ -33,8 +33,11 @@ record AffinityRepair(HostClusterState state, History history, MoveCheck check) 
                         .thenComparing(moves -> !hasPlannedTarget(moves))
                         .thenComparingInt(List::size))
                 .toList();
-        return findFeasibleMoves(candidates, /* isFinal= */ true)
-                .or(() -> findFeasibleMoves(candidates, /* isFinal= */ false))
+        return findFeasibleMoves(candidates.stream()
+                        .filter(moves -> !history.faultyArrivals.containsKey(
+                                moves.get(0).action().toHost()))
+                        .toList())
+                .or(() -> findFeasibleMoves(candidates))
                 .orElse(List.of());
     }
 
@@ -55,6 +58,11 @@ record AffinityRepair(HostClusterState state, History history, MoveCheck check) 
         return moves.stream()
                 .map(PlannedMove::action)
                 .anyMatch(move -> move.toHost().equals(history.plannedTargets.get(move.vmId())));
+    }
+
+    private Optional<List<PlannedMove>> findFeasibleMoves(List<List<PlannedMove>> candidates) {
+        return findFeasibleMoves(candidates, /* isFinal= */ true)
+                .or(() -> findFeasibleMoves(candidates, /* isFinal= */ false));
     }
 
     private Optional<List<PlannedMove>> findFeasibleMoves(List<List<PlannedMove>> candidates, boolean isFinal) {

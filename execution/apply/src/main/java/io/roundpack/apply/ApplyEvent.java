@@ -46,6 +46,8 @@ public record ApplyEvent(
         /** The move is not needed, because its VM has left the platform or is on its target. */
         OBSOLETE,
         SKIPPED,
+        /** Nothing shows the failure any more of a move whose VM had reached its target. */
+        CLEARED,
         /** The host is disabled and empty, and the driver cannot power it off. */
         LEFT_DISABLED,
         /** Nothing more can be done. The detail is the status. */

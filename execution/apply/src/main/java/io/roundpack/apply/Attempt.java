@@ -13,7 +13,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An action that has started and has no verdict yet. It ends only on evidence: the driver's report, or {@link #findEvidence}.
+ * An action that has started and has no verdict yet. It ends only on evidence: the driver's report, its {@link FailureFiles file}, or {@link #findEvidence}.
  * Without any, its outcome stays unknown, also across restarts.
  */
 final class Attempt {
@@ -98,6 +98,13 @@ final class Attempt {
                     : Optional.empty();
         }
         Optional<Verdict> evidence = findEvidence(action, state, inventory);
+        Optional<Verdict> recorded =
+                phase == Phase.INHERITED ? inventory.recordedVerdicts().apply(action) : Optional.empty();
+        // The evidence of a move also says whether its VM has arrived in spite of the failure.
+        if (recorded.isPresent()
+                && (recorded.get().kind() == Kind.RESET || action instanceof HostChange || evidence.isEmpty())) {
+            return recorded;
+        }
         if (failure instanceof ActionFailedException && action instanceof Migration && isDone(action, state)) {
             return Optional.of(new Verdict(Kind.COMPLETED, ApplyEvent.FAULT_PREFIX + failure.getMessage()));
         } else if (evidence.filter(verdict -> verdict.kind() != Kind.FAILED).isPresent()) {

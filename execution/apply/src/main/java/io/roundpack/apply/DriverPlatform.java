@@ -38,7 +38,7 @@ record DriverPlatform(
         Path directory = Files.createTempDirectory(scratchDirectory, "inventory-");
         try {
             Set<Action> runningActions = driver.writeInventory(directory, inventoryTimeout);
-            Function<Action.Migration, Optional<String>> failures = failureFiles.readFailures();
+            Function<Action, Optional<Attempt.Verdict>> verdicts = failureFiles.readVerdicts();
             InputOptions options = inputOptions.withReading(inputOptions.reading().toBuilder()
                     .setSchema(limitOvercommit())
                     .setSheet(null)
@@ -52,7 +52,11 @@ record DriverPlatform(
                     runningActions,
                     driver.listsAllMigrations(),
                     driver.derivesLabelsFromHost(),
-                    move -> failures.apply(move).or(() -> driver.findFailure(move)));
+                    move -> verdicts.apply(move)
+                            .filter(verdict -> verdict.kind() == ApplyEvent.Kind.FAILED)
+                            .map(Attempt.Verdict::detail)
+                            .or(() -> driver.findFailure(move)),
+                    verdicts);
         } finally {
             MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
         }
@@ -89,11 +93,12 @@ record DriverPlatform(
     }
 
     @Override
+    public void prepareAction(Action action) throws IOException {
+        failureFiles.markUnsent(action);
+    }
+
+    @Override
     public void performAction(Action action, Duration timeout) throws IOException, InterruptedException {
-        if (action instanceof Action.Migration move) {
-            failureFiles.performMigration(driver, move, timeout);
-        } else {
-            driver.performAction(action, timeout);
-        }
+        failureFiles.performAction(driver, action, timeout);
     }
 }

@@ -46,7 +46,8 @@ final class DryRunPlatform implements Platform {
                 Set.of(),
                 /* listsAllMigrations= */ false,
                 inventory.derivesLabelsFromHost(),
-                move -> Optional.empty());
+                move -> Optional.empty(),
+                action -> Optional.empty());
     }
 
     private Workload applyActions(Workload workload) {

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,6 +18,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
+import java.util.stream.Stream;
 
 /**
  * Runs all clusters in one thread, in cycles: take the returns of the driver, read one inventory, let each cluster decide, sync the
@@ -266,6 +268,11 @@ final class EventLoop {
         if (events.isEmpty()) {
             return;
         }
+        for (ApplyEvent event : events) {
+            if (event.kind() == ApplyEvent.Kind.STARTED) {
+                platform.prepareAction(requireNonNull(event.action()));
+            }
+        }
         store.appendEvents(events);
         // Before the listener, which may be slow, so that the inventory is still fresh.
         for (int index = 0; index < clusters.size(); index++) {
@@ -310,9 +317,12 @@ final class EventLoop {
         runMessages(
                 failureCount > 0 || !listStartableClusters().isEmpty()
                         ? Optional.of(Duration.ZERO)
-                        : clusters.stream().anyMatch(HostClusterExecution::needsPolling)
-                                ? Optional.of(pollInterval)
-                                : Optional.empty());
+                        : Stream.concat(
+                                        clusters.stream()
+                                                .filter(HostClusterExecution::needsPolling)
+                                                .map(cluster -> pollInterval),
+                                        queuedClusters.stream().flatMap(cluster -> cluster.getMaxStartDelay().stream()))
+                                .min(Comparator.naturalOrder()));
     }
 
     private void runMessages(Optional<Duration> timeout) throws InterruptedException {

@@ -30,9 +30,13 @@ final class History {
 
     private static final int MAX_REPAIR_COUNT = 3;
     private static final Duration MIN_POWER_OFF_INTERVAL = Duration.ofHours(1);
-    private static final Duration MIN_ENABLE_INTERVAL = Duration.ofMinutes(15);
+    /** The time after which any other change of unknown outcome may be sent again. A second one has no further effect. */
+    private static final Duration MIN_CHANGE_INTERVAL = Duration.ofMinutes(15);
     /** A driver may show a host as off, and take it for booted, while it is still shutting down. */
     private static final Duration MAX_SHUTDOWN_TIME = Duration.ofMinutes(15);
+
+    /** A move that may have damaged its VM on the target. */
+    record FaultyArrival(Migration move, String detail) {}
 
     /** The event that started each action which has not ended. */
     final Map<Action, ApplyEvent> startedActions = new LinkedHashMap<>();
@@ -47,10 +51,14 @@ final class History {
     /** The hosts to which a repair has moved a VM since the last plan. */
     final Set<String> repairTargets = new LinkedHashSet<>();
 
-    /** By target, the moves that may have damaged their VM there. Such a host gets no further VM. */
-    final ListMultimap<String, ApplyEvent> faultyArrivals = LinkedListMultimap.create();
+    /** By target. Such a host gets no further VM, other than the partners of one that runs. */
+    final ListMultimap<String, FaultyArrival> faultyArrivals = LinkedListMultimap.create();
 
-    final Set<String> movedVms = new HashSet<>();
+    /** The moves of those {@link #faultyArrivals} that the result of an apply has named. */
+    final Set<Migration> reportedArrivals = new LinkedHashSet<>();
+
+    /** By VM, the target of its last complete move. */
+    final Map<String, String> arrivalHosts = new HashMap<>();
     /** The hosts that may be disabled because of this journal. Each is enabled before the end, unless it is powered off. */
     final Set<String> hostsToEnable = new LinkedHashSet<>();
     /** Those of {@link #hostsToEnable} that it has disabled, and not enabled since for all it knows. */
@@ -62,7 +70,7 @@ final class History {
     /** The hosts whose last power change is a power-off that is complete or has an unknown outcome. */
     final Set<String> stoppedHosts = new HashSet<>();
 
-    /** The changes that may still take effect. Their hosts get no other change, and only an enable or an overdue power-off is repeated. */
+    /** The changes that may still take effect. Their hosts get no other change until they are overdue. */
     final Set<HostChange> unknownChanges = new LinkedHashSet<>();
 
     Optional<String> resultId = Optional.empty();
@@ -91,6 +99,9 @@ final class History {
     private final Multiset<String> failedVms = HashMultiset.create();
     private final Multiset<String> repairCounts = HashMultiset.create();
     private final Multiset<HostChange> failedChanges = LinkedHashMultiset.create();
+    /** The hosts that someone else has enabled after their disabling. They stay on. */
+    private final Set<String> reenabledHosts = new HashSet<>();
+
     private final Multiset<String> disableCounts = HashMultiset.create();
     private final Map<String, Instant> powerOffTimes = new HashMap<>();
     private final Map<Object, String> lastErrors = new HashMap<>();
@@ -117,7 +128,7 @@ final class History {
         }
         if (action instanceof Migration move) {
             if (event.kind() == ApplyEvent.Kind.COMPLETED && event.detail().startsWith(ApplyEvent.FAULT_PREFIX)) {
-                faultyArrivals.put(move.toHost(), event);
+                faultyArrivals.put(move.toHost(), new FaultyArrival(move, event.detail()));
             }
             addMoveEvent(event.kind(), move, event.index() == ApplyEvent.NO_INDEX);
         } else {
@@ -146,6 +157,7 @@ final class History {
                 hasRecentPlan = false;
                 recentReplanCount = 0;
                 idlePlanCount = 0;
+                faultyArrivals.values().forEach(arrival -> reportedArrivals.add(arrival.move));
                 failedVms.clear();
                 repairCounts.clear();
                 failedChanges.clear();
@@ -170,13 +182,17 @@ final class History {
             case COMPLETED -> {
                 completedMoveCount++;
                 netMoveCount += move.toHost().equals(plannedTargets.get(move.vmId())) ? 1 : -1;
-                movedVms.add(move.vmId());
+                arrivalHosts.put(move.vmId(), move.toHost());
                 unknownMoves.remove(move.vmId());
                 failedVms.setCount(move.vmId(), 0);
             }
             case FAILED -> {
                 failedMoveCount += unknownMoves.remove(move.vmId()) == null ? 1 : 0;
                 failedVms.add(move.vmId());
+            }
+            case CLEARED -> {
+                faultyArrivals.get(move.toHost()).removeIf(arrival -> arrival.move.equals(move));
+                reportedArrivals.remove(move);
             }
             case OBSOLETE -> unknownMoves.remove(move.vmId());
             case UNKNOWN -> {
@@ -199,6 +215,10 @@ final class History {
             case COMPLETED -> completeChange(change, time);
             case FAILED -> {
                 failedChanges.add(change);
+                if ((change.kind() == HostChange.Kind.DISABLE && disabledHosts.remove(host))
+                        || (change.kind() == HostChange.Kind.POWER_OFF && wasUnknown && stoppedHosts.remove(host))) {
+                    reenabledHosts.add(host);
+                }
                 // Only the journals of release 0.8.0 have this sequence.
                 if (wasUnknown && change.kind() == HostChange.Kind.DISABLE) {
                     hostsToEnable.remove(host);
@@ -255,20 +275,17 @@ final class History {
     /** Lets a new process enable the hosts that an earlier one has failed to, because nothing else returns them to service. */
     void allowEnables(Instant now) {
         failedChanges.removeIf(change -> change.kind() == HostChange.Kind.ENABLE);
-        unknownChanges.removeIf(change -> change.kind() == HostChange.Kind.ENABLE
-                && requireNonNull(unknownActions.get(change))
-                        .time()
-                        .plus(MIN_ENABLE_INTERVAL)
-                        .isBefore(now));
+        listOverdueChanges(HostChange.Kind.ENABLE, now).forEach(unknownChanges::remove);
     }
 
-    /** Returns the power-offs whose outcome has been unknown for longer than any shutdown takes. */
-    List<HostChange> listOverduePowerOffs(Instant now) {
+    /** Returns the changes of {@code kind} whose outcome has been unknown for longer than a platform takes for one. */
+    List<HostChange> listOverdueChanges(HostChange.Kind kind, Instant now) {
+        Duration interval = kind == HostChange.Kind.POWER_OFF ? MIN_POWER_OFF_INTERVAL : MIN_CHANGE_INTERVAL;
         return unknownChanges.stream()
-                .filter(change -> change.kind() == HostChange.Kind.POWER_OFF
+                .filter(change -> change.kind() == kind
                         && requireNonNull(unknownActions.get(change))
                                 .time()
-                                .plus(MIN_POWER_OFF_INTERVAL)
+                                .plus(interval)
                                 .isBefore(now))
                 .toList();
     }
@@ -315,7 +332,8 @@ final class History {
         return failedChanges.count(change) >= MAX_FAILURE_COUNT
                 || unknownChanges.contains(change)
                 || (change.kind() == HostChange.Kind.DISABLE
-                        && disableCounts.count(change.host()) >= MAX_DISABLE_COUNT);
+                        && (reenabledHosts.contains(change.host())
+                                || disableCounts.count(change.host()) >= MAX_DISABLE_COUNT));
     }
 
     /** Returns the VMs that are abandoned because their moves have failed. */
@@ -338,7 +356,9 @@ final class History {
     }
 
     String getLastError(HostChange change) {
-        return lastErrors.getOrDefault(change, "VMs keep arriving on it.");
+        return reenabledHosts.contains(change.host()) && change.kind() == HostChange.Kind.DISABLE
+                ? "Someone else has enabled the host."
+                : lastErrors.getOrDefault(change, "VMs keep arriving on it.");
     }
 
     boolean mayHaveChangedPlatform() {

@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 /** Takes one cluster from its plan to its end. It decides and records, and leaves all calls and waits to the {@link EventLoop}. */
 final class HostClusterExecution {
     private static final int MAX_IDLE_PLAN_COUNT = 2;
-    /** How long an idle cluster awaits the migrations that block the repair of an affinity group. */
+    /** How long an idle cluster awaits the migrations that block the repair of a group. */
     private static final Duration REPAIR_TIMEOUT = Duration.ofMinutes(15);
     /** How long the effect of an action without a known end is awaited. With the default poll interval, five minutes. */
     private static final int EVIDENCE_POLL_COUNT = 300;
@@ -218,9 +218,14 @@ final class HostClusterExecution {
     boolean mayStartLater() {
         return attempts.isEmpty()
                 && history.hostsToEnable.isEmpty()
-                && getRemainingTime()
-                        .filter(time -> time.compareTo(plannedDuration.get().multipliedBy(WINDOW_MARGIN_FACTOR)) <= 0)
+                && getMaxStartDelay()
+                        .filter(delay -> delay.compareTo(Duration.ZERO) <= 0)
                         .isEmpty();
+    }
+
+    /** Returns for how long its window lets it wait for other clusters. */
+    Optional<Duration> getMaxStartDelay() {
+        return getRemainingTime().map(time -> time.minus(plannedDuration.get().multipliedBy(WINDOW_MARGIN_FACTOR)));
     }
 
     boolean hasBegun() {
@@ -327,13 +332,15 @@ final class HostClusterExecution {
         return undone;
     }
 
-    /** Someone may have enabled a host since it was disabled. It is then disabled again before its power-off. */
+    /** A host that someone else has enabled since its disabling stays on. */
     private void forgetEnabledHosts(HostClusterState newState) {
         for (String host : List.copyOf(history.disabledHosts)) {
+            HostChange enabling = new HostChange(HostChange.Kind.ENABLE, host);
             if (newState.getHostState(host) == Host.State.ON
-                    && !attempts.containsKey(new HostChange(HostChange.Kind.ENABLE, host))) {
+                    && !attempts.containsKey(enabling)
+                    && !history.unknownActions.containsKey(enabling)) {
                 addActionEvent(
-                        Kind.RESET,
+                        Kind.FAILED,
                         ApplyEvent.NO_INDEX,
                         new HostChange(HostChange.Kind.DISABLE, host),
                         "The platform shows the host as enabled.");
@@ -373,12 +380,40 @@ final class HostClusterExecution {
                                     ? event.detail() + " " + verdict.detail()
                                     : verdict.detail()));
         }
+        endOverdueChanges(newState, inventory, time);
+        for (Migration move : List.copyOf(history.reportedArrivals)) {
+            if (inventory.failures().apply(move).isEmpty()) {
+                addActionEvent(Kind.CLEARED, ApplyEvent.NO_INDEX, move, "");
+            }
+        }
         history.unknownMoves.values().forEach(newState::reserveHosts);
         attempts.keySet().forEach(newState::addRunningAction);
         for (Action action : inventory.runningActions()) {
             // A platform may list a move of this process before it shows the target that was requested.
             if (!(action instanceof Migration move && move.toHost().isEmpty() && newState.isMigrating(move.vmId()))) {
                 newState.addRunningAction(action);
+            }
+        }
+    }
+
+    /**
+     * Ends the overdue changes whose host is still in its former state. A disabling is then repeated or undone, and a power-on is tried
+     * once more. {@link HostDispatcher#repeatPowerOffs} treats the hosts that are still disabled.
+     */
+    private void endOverdueChanges(HostClusterState newState, Platform.Inventory inventory, Instant time) {
+        for (HostChange.Kind kind :
+                List.of(HostChange.Kind.DISABLE, HostChange.Kind.POWER_ON, HostChange.Kind.POWER_OFF)) {
+            Host.State formerState = kind == HostChange.Kind.POWER_ON ? Host.State.OFF : Host.State.ON;
+            for (HostChange change : history.listOverdueChanges(kind, time)) {
+                if (newState.getHostState(change.host()) == formerState && !inventory.isRunning(change)) {
+                    addActionEvent(
+                            kind == HostChange.Kind.DISABLE ? Kind.RESET : Kind.FAILED,
+                            ApplyEvent.NO_INDEX,
+                            change,
+                            formerState == Host.State.ON
+                                    ? "The host is still on and enabled."
+                                    : "The host is still off.");
+                }
             }
         }
     }

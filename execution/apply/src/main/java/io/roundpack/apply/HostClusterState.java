@@ -25,6 +25,7 @@ import java.util.Set;
 final class HostClusterState {
     final Workload workload;
     final List<VmRow> rows;
+    final boolean usesIds;
 
     private final ListMultimap<String, VmRow> rowsById = ArrayListMultimap.create();
     private final SetMultimap<String, VmRow> occupants = LinkedHashMultimap.create();
@@ -44,6 +45,7 @@ final class HostClusterState {
 
     HostClusterState(Workload workload, boolean usesIds) {
         this.workload = workload;
+        this.usesIds = usesIds;
         rows = VmRow.listRows(workload, usesIds);
         for (VmRow row : rows) {
             if (row.host != null) {
@@ -147,6 +149,10 @@ final class HostClusterState {
 
     List<VmRow> getSpreadGroup(String group) {
         return spreadGroups.get(group);
+    }
+
+    Collection<List<VmRow>> listSpreadGroups() {
+        return Multimaps.asMap(spreadGroups).values();
     }
 
     Collection<List<VmRow>> listAffinityGroups() {

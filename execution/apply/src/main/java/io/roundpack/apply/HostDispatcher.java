@@ -4,6 +4,8 @@ import static io.roundpack.model.BadInputException.joinEntries;
 import static io.roundpack.model.BadInputException.quoteText;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import io.roundpack.drivers.Action.HostChange;
 import io.roundpack.drivers.Action.HostChange.Kind;
 import io.roundpack.model.Host;
@@ -34,6 +36,9 @@ final class HostDispatcher {
     private final List<String> surplusHosts = new ArrayList<>();
 
     private final Set<String> plannedOccupiedHosts = new HashSet<>();
+    /** The stopped VMs that were on a temporary host while it was off, and that the plan leaves there. */
+    private final SetMultimap<String, String> storedVmsByTemporaryHost = HashMultimap.create();
+
     private final Supplier<Set<String>> restartHosts;
     private final List<Problem> problems = new ArrayList<>();
 
@@ -62,9 +67,17 @@ final class HostDispatcher {
                 case OFF, MAINTENANCE, UNCHANGED -> {}
             }
         }
+        List<String> temporaryHosts = plan.listHosts(HostAction.Kind.TEMPORARY);
         plan.listUnplannedActions().stream()
                 .filter(action -> action.kind() != UnplannedAction.Kind.STOP && action.targetHost() == null)
-                .forEach(action -> plannedOccupiedHosts.add(action.vm().host()));
+                .map(UnplannedAction::vm)
+                .forEach(vm -> {
+                    if (temporaryHosts.contains(vm.host())) {
+                        storedVmsByTemporaryHost.put(vm.host(), VmRow.selectId(vm.id(), vm.name(), state.usesIds));
+                    } else {
+                        plannedOccupiedHosts.add(vm.host());
+                    }
+                });
         excessEmptyCount = -plan.getWorkload().getSpareHostCount();
         for (String host : state.workload.getCurrentHostNames()) {
             if (isUsable(host)) {
@@ -105,12 +118,12 @@ final class HostDispatcher {
      * instead could put VMs on a host that is shutting down.
      */
     void repeatPowerOffs(Instant now) {
-        for (HostChange change : history.listOverduePowerOffs(now)) {
+        for (HostChange change : history.listOverdueChanges(Kind.POWER_OFF, now)) {
             String host = change.host();
             if (state.findHost(host)
                             .filter(found -> found.state() == Host.State.MAINTENANCE && !found.keepOn())
                             .isPresent()
-                    && state.getOccupants(host).stream().noneMatch(VmRow::occupiesHost)
+                    && listOccupants(host).isEmpty()
                     && state.countRunningMoves(host) == 0
                     && !state.hasMoveWithoutTarget()
                     && !state.isChanging(host)) {
@@ -173,10 +186,12 @@ final class HostDispatcher {
     }
 
     private Optional<Problem> findObstacle(String host) {
-        List<String> occupants = state.getOccupants(host).stream()
-                .filter(VmRow::occupiesHost)
-                .map(row -> quoteText(row.id))
-                .toList();
+        List<String> occupants =
+                listOccupants(host).stream().map(row -> quoteText(row.id)).toList();
+        if (!occupants.isEmpty()) {
+            return Optional.of(
+                    new Problem("It holds " + joinEntries(occupants) + ".", !plannedOccupiedHosts.contains(host)));
+        }
         for (Kind kind : List.of(Kind.DISABLE, Kind.POWER_OFF)) {
             HostChange change = new HostChange(kind, host);
             if (history.isAbandoned(change) && (kind == Kind.POWER_OFF || !history.disabledHosts.contains(host))) {
@@ -186,10 +201,7 @@ final class HostDispatcher {
         }
         int ownCount = isUsable(host) ? 1 : 0;
         String text;
-        if (!occupants.isEmpty()) {
-            return Optional.of(
-                    new Problem("It holds " + joinEntries(occupants) + ".", !plannedOccupiedHosts.contains(host)));
-        } else if (!isOn(host)) {
+        if (!isOn(host)) {
             text = "It is in maintenance or disconnected.";
         } else if (state.findHost(host).orElseThrow().keepOn()) {
             text = "It has keep_on.";
@@ -232,7 +244,17 @@ final class HostDispatcher {
     }
 
     private boolean isEmptyAndOn(String host) {
-        return isOn(host) && state.getOccupants(host).stream().noneMatch(VmRow::occupiesHost);
+        return isOn(host) && listOccupants(host).isEmpty();
+    }
+
+    /** Returns the VMs that keep {@code host} on. */
+    private List<VmRow> listOccupants(String host) {
+        return state.getOccupants(host).stream()
+                .filter(row -> row.occupiesHost()
+                        && !(row.isStopped()
+                                && host.equals(row.host)
+                                && storedVmsByTemporaryHost.containsEntry(host, row.id)))
+                .toList();
     }
 
     private boolean isUsable(String host) {

@@ -87,12 +87,25 @@ record MoveCheck(HostClusterState state, History history, MoveQueue queue) {
         } else if (plannedMove.isStopped() && sourceState != Host.State.ON && sourceState != Host.State.MAINTENANCE) {
             // A running VM is placed only on a connected host, which is still unavailable if excluded rows fill it.
             return Optional.of("Host " + quoteText(move.fromHost()) + " is off or disconnected.");
-        } else if (history.faultyArrivals.containsKey(target)) {
+        } else if (history.faultyArrivals.containsKey(target) && !joinsFaultyArrivals(plannedMove)) {
             return Optional.of("An earlier move has failed after its VM had reached " + quoteText(target) + ".");
         } else if (state.hasUncertainLoad(target)) {
             return Optional.of("Host " + quoteText(target) + " has a migration of a VM that the inventory lacks.");
         }
         return Optional.empty();
+    }
+
+    /** Returns whether each VM whose move to the target has failed runs there unpinned, and is in the group that {@code move} joins. */
+    private boolean joinsFaultyArrivals(PlannedMove move) {
+        String target = move.action().toHost();
+        String group = state.listRows(move.action().vmId()).get(0).affinityGroup;
+        return move.isRepair()
+                && group != null
+                && history.faultyArrivals.get(target).stream()
+                        .allMatch(arrival -> state.getAffinityGroup(group).stream()
+                                .anyMatch(row -> row.id.equals(arrival.move().vmId())
+                                        && target.equals(row.host)
+                                        && !row.isPinned));
     }
 
     /** A stopped VM blocks no running one, because its groups apply when it starts. */

@@ -46,7 +46,7 @@ final class MoveDispatcher {
     }
 
     /**
-     * Runs the pass. An affinity group that has moved in part is joined again whatever the arguments are.
+     * Runs the pass. A group that the moves have left violated is repaired whatever the arguments are.
      *
      * @param isStopping whether all other moves stay pending
      */
@@ -54,7 +54,14 @@ final class MoveDispatcher {
         // First, so that no check counts on the departure of a VM whose move is skipped.
         queue.getBatches().forEach(this::classifyBatch);
         repairGroups();
-        Optional<StepGate> gate = StepGate.createIfNeeded(queue, history, limits, now);
+        if (isStopping || openBatches.isEmpty()) {
+            repairSpreadGroups();
+        }
+        boolean isWindowTight = StepGate.isWindowTight(queue, history, limits, now);
+        Optional<StepGate> gate = isWindowTight && !queue.hasFastStartOrder()
+                ? Optional.of(new StepGate(queue, limits))
+                : Optional.empty();
+        SpreadOrder spreadOrder = new SpreadOrder(state, queue);
         for (Batch batch : gate.isPresent() ? queue.getBatches() : queue.getStartOrder()) {
             List<PlannedMove> moves = openBatches.contains(batch) ? listNextMoves(batch) : List.of();
             if (moves.isEmpty()) {
@@ -64,6 +71,7 @@ final class MoveDispatcher {
             if (!hasBegun
                     && (isStopping
                             || batch.dependencies.stream().anyMatch(openBatches::contains)
+                            || (!isWindowTight && spreadOrder.awaitsDeparture(batch))
                             || (gate.isPresent() && !gate.get().allowsStart(batch)))) {
                 gate.ifPresent(order -> order.addBatch(batch, /* isWaiting= */ true));
             } else if (!hasBegun && exceedsWindow(moves, now)) {
@@ -91,13 +99,29 @@ final class MoveDispatcher {
                     // While a member may still arrive, either host may be the wrong one.
                     && members.stream()
                             .noneMatch(row -> hasOpenBatch(row) || history.unknownMoves.containsKey(row.id))) {
-                List<PlannedMove> moves = repair.selectMoves(members);
-                if (!moves.isEmpty() && hasFreeSlots(moves)) {
-                    moves.forEach(move -> startMove(move, "It joins its affinity_group."));
-                } else {
-                    hasBlockedRepair |= !moves.isEmpty();
-                }
+                startRepair(repair.selectMoves(members), "It joins its affinity_group.");
             }
+        }
+    }
+
+    private void repairSpreadGroups() {
+        SpreadRepair repair = new SpreadRepair(state, history, queue, check);
+        for (List<VmRow> members : repair.listConflicts()) {
+            if (members.stream().anyMatch(row -> state.isMigrating(row.id))) {
+                hasBlockedRepair = true;
+            } else if (members.stream().noneMatch(row -> history.unknownMoves.containsKey(row.id))) {
+                startRepair(
+                        repair.selectMoves(members),
+                        "It leaves the failure_domain of another member of its spread_group.");
+            }
+        }
+    }
+
+    private void startRepair(List<PlannedMove> moves, String detail) {
+        if (!moves.isEmpty() && hasFreeSlots(moves)) {
+            moves.forEach(move -> startMove(move, detail));
+        } else {
+            hasBlockedRepair |= !moves.isEmpty();
         }
     }
 
@@ -105,7 +129,7 @@ final class MoveDispatcher {
         return queue.listMovesOfVm(row.id).stream().map(queue::getBatch).anyMatch(openBatches::contains);
     }
 
-    /** Returns whether a running migration may still split an affinity group, or holds the slot that its repair needs. */
+    /** Returns whether a running migration may still change a group that needs a repair, or holds the slot that its repair needs. */
     boolean hasBlockedRepair() {
         return hasBlockedRepair;
     }

@@ -64,7 +64,7 @@ record PlanGoals(Plan plan, List<Migration> moves, boolean usesIds) {
         RuleViolations present = RuleViolations.ofPresentHosts(state);
         Set<String> violations = new LinkedHashSet<>(
                 Sets.intersection(RuleViolations.ofPresentHosts(initialState).listAll(), present.listAll()));
-        violations.addAll(present.listGroups(row -> history.movedVms.contains(row.id)));
+        violations.addAll(present.listGroups(row -> history.arrivalHosts.containsKey(row.id)));
         if (!violations.isEmpty()) {
             violations.removeAll(
                     new RuleViolations(initialState, row -> finalHosts.getOrDefault(row.id, String.valueOf(row.host)))
@@ -120,7 +120,7 @@ record PlanGoals(Plan plan, List<Migration> moves, boolean usesIds) {
                     && !history.isRetired(host)
                     // A host that excluded rows fill is unavailable from the start, and lists its VMs.
                     && ((initialState.getHostState(host) != Host.State.UNAVAILABLE
-                                    && !history.movedVms.contains(move.vmId()))
+                                    && !history.arrivalHosts.containsKey(move.vmId()))
                             || state.isOnHost(move.vmId(), host))
                     && state.listRows(move.vmId()).stream().allMatch(row -> host.equals(row.host))) {
                 vmsByHost.put(host, move.vmId());

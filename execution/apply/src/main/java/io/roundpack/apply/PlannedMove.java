@@ -5,7 +5,7 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * One move of a plan, or of an {@link AffinityRepair}.
+ * One move of a plan, of an {@link AffinityRepair} or of a {@link SpreadRepair}.
  *
  * @param index identifies it in the journal. That of a repair is {@link ApplyEvent#NO_INDEX}.
  * @param isStopped whether it relocates a stopped VM

@@ -18,6 +18,7 @@ interface Platform {
      *
      * @param maxOvercommit as {@link io.roundpack.drivers.PlatformDriver#getMaxOvercommit}
      * @param failures gives the failure of a move that is not running and whose VM is on its target, whichever process has started it
+     * @param recordedVerdicts gives how the last attempt of an action that is not running has ended, if the {@link FailureFiles} show that
      */
     record Inventory(
             Observation observation,
@@ -25,7 +26,8 @@ interface Platform {
             Set<Action> runningActions,
             boolean listsAllMigrations,
             boolean derivesLabelsFromHost,
-            Function<Action.Migration, Optional<String>> failures) {
+            Function<Action.Migration, Optional<String>> failures,
+            Function<Action, Optional<Attempt.Verdict>> recordedVerdicts) {
         List<Workload> workloads() {
             return observation.workloads();
         }
@@ -39,6 +41,9 @@ interface Platform {
 
     /** Throws a BadInputException if the reader refuses the tables. */
     Inventory readInventory() throws IOException, InterruptedException;
+
+    /** Precedes the action's start in the journal. */
+    default void prepareAction(Action action) throws IOException {}
 
     /** As {@link io.roundpack.drivers.PlatformDriver#performAction}. */
     void performAction(Action action, Duration timeout) throws IOException, InterruptedException;

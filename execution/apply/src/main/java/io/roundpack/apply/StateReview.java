@@ -2,7 +2,6 @@ package io.roundpack.apply;
 
 import static io.roundpack.model.BadInputException.joinEntries;
 import static io.roundpack.model.BadInputException.quoteText;
-import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ListMultimap;
 import io.roundpack.drivers.Action.Migration;
@@ -59,9 +58,12 @@ record StateReview(HostClusterState state, History history, MoveQueue queue) {
     /** Returns the moves that are undone or of unknown outcome, and the headroom that repairs have used. */
     List<Problem> listProblems() {
         List<Problem> problems = new ArrayList<>();
-        for (ApplyEvent event : history.faultyArrivals.values()) {
+        for (History.FaultyArrival arrival : history.faultyArrivals.values()) {
             problems.add(new Problem(
-                    "Check the VM of: " + requireNonNull(event.action()).formatText() + ". " + event.detail(), false));
+                    "Check the VM of: " + arrival.move().formatText() + ". " + arrival.detail()
+                            + " Then delete apply/failures/" + FailureFiles.formatName(arrival.move())
+                            + ", if it exists.",
+                    false));
         }
         for (Migration move : history.unknownMoves.values()) {
             problems.add(new Problem(

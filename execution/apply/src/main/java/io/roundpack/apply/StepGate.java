@@ -12,7 +12,6 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /**
  * Keeps the order of the plan's steps on each host, for one pass over a queue. A move then shares its links only with moves of its own
@@ -28,7 +27,7 @@ final class StepGate {
 
     private int firstWaitingStep = Integer.MAX_VALUE;
 
-    private StepGate(MoveQueue queue, MoveLimits limits) {
+    StepGate(MoveQueue queue, MoveLimits limits) {
         hasTotalLimit = limits.schedule().maxTotalParallelMoves().isPresent();
         for (Batch batch : queue.getBatches()) {
             addHosts(
@@ -40,12 +39,12 @@ final class StepGate {
     }
 
     /**
-     * Returns a gate if the open steps fit into the window, but might not after a move out of order. With more time the order does not
-     * matter, and with less the {@link StartOrder} frees more hosts. So it does if it is faster than the steps.
+     * Returns whether the open steps fit into the window, but might not after a move out of order. With more time the order does not
+     * matter, and with less the {@link StartOrder} frees more hosts.
      */
-    static Optional<StepGate> createIfNeeded(MoveQueue queue, History history, MoveLimits limits, Instant now) {
+    static boolean isWindowTight(MoveQueue queue, History history, MoveLimits limits, Instant now) {
         if (history.windowEnd.isEmpty()) {
-            return Optional.empty();
+            return false;
         }
         Map<Integer, Long> secondsByStep = new HashMap<>();
         long maxMoveSeconds = 0;
@@ -66,9 +65,7 @@ final class StepGate {
                 - secondsByStep.values().stream().reduce(0L, LongMath::saturatedAdd);
         // No move takes longer, whichever moves share its links.
         long maxSharedSeconds = LongMath.saturatedMultiply(maxMoveSeconds, limits.maxParallelMoves());
-        return slackSeconds >= -MAX_DELAY_SECONDS && slackSeconds < maxSharedSeconds && !queue.hasFastStartOrder()
-                ? Optional.of(new StepGate(queue, limits))
-                : Optional.empty();
+        return slackSeconds >= -MAX_DELAY_SECONDS && slackSeconds < maxSharedSeconds;
     }
 
     /** Returns whether {@code batch} may start. Call it and {@link #addBatch} in the order of the steps. */

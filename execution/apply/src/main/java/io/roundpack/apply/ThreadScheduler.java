@@ -44,7 +44,10 @@ final class ThreadScheduler implements Scheduler {
     @Override
     public List<Runnable> awaitMessages(Optional<Duration> timeout) throws InterruptedException {
         List<Runnable> received = new ArrayList<>();
-        Optional.ofNullable(timeout.isPresent() ? messages.poll(timeout.get().toNanos(), NANOSECONDS) : messages.take())
+        Optional.ofNullable(
+                        timeout.isPresent()
+                                ? messages.poll(NANOSECONDS.convert(timeout.get()), NANOSECONDS)
+                                : messages.take())
                 .ifPresent(received::add);
         messages.drainTo(received);
         return received;

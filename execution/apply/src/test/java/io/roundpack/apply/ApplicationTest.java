@@ -503,15 +503,15 @@ class ApplicationTest {
     }
 
     @Test
-    void aHostThatWasEnabledSinceAKillIsDisabledAgain() throws IOException, InterruptedException {
+    void aHostThatWasEnabledSinceAKillStaysOn() throws IOException, InterruptedException {
         platform.vms.remove("db");
         platform.hosts.remove("c");
         solve();
         killAfter(new HostChange(HostChange.Kind.DISABLE, "b"));
         platform.enableHost("b");
 
-        assertThat(apply().getStatus()).isEqualTo(Status.ALL);
-        assertThat(platform.listCalls()).endsWith("disable b", "disable b", "power-off b");
+        assertThat(apply().getStatus()).isEqualTo(Status.PART);
+        assertThat(platform.listCalls()).endsWith("disable b", "enable b");
     }
 
     @Test

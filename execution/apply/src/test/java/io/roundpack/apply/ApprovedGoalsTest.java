@@ -14,6 +14,7 @@ import io.roundpack.model.Outcome;
 import io.roundpack.model.ReadOptions;
 import io.roundpack.model.ScheduleLimits;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -178,6 +179,10 @@ class ApprovedGoalsTest extends NightTestBase {
         assertThat(joinProblems(applyPlan())).contains("Check the VM of: migrate", "Injected failure.");
         assertThat(applyPlan().getStatus()).isEqualTo(Status.PART);
         assertThat(platform.calls).hasSize(1);
+
+        Files.delete(run.resolve("apply/failures").resolve(FailureFiles.formatName(platform.calls.get(0))));
+        platform.fates = action -> Fate.SUCCEED;
+        assertThat(joinProblems(applyPlan())).isEmpty();
     }
 
     @Test

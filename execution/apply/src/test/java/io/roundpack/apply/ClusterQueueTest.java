@@ -2,6 +2,7 @@ package io.roundpack.apply;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.roundpack.drivers.Action;
 import io.roundpack.formats.output.ApplyResult;
 import java.io.IOException;
 import java.time.Duration;
@@ -38,6 +39,14 @@ class ClusterQueueTest extends NightTestBase {
     @Test
     void noClusterWaitsIfItsWindowHasNoRoomForThat() throws IOException, InterruptedException {
         options.setWindow(Duration.ofSeconds(60));
+
+        assertThat(countPeakActiveClusters()).isEqualTo(CLUSTER_COUNT);
+    }
+
+    @Test
+    void aQueuedClusterStartsInTimeAlthoughNoCallReturns() throws IOException, InterruptedException {
+        options.setWindow(Duration.ofSeconds(90));
+        platform.durations = action -> action instanceof Action.Migration ? 75_000 : 0;
 
         assertThat(countPeakActiveClusters()).isEqualTo(CLUSTER_COUNT);
     }

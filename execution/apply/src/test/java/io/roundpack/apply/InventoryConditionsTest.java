@@ -243,7 +243,7 @@ class InventoryConditionsTest extends NightTestBase {
     }
 
     @Test
-    void aHostThatIsEnabledAfterAFailedPowerOffIsDisabledAgain() throws IOException, InterruptedException {
+    void aHostThatIsEnabledAfterAFailedPowerOffStaysOn() throws IOException, InterruptedException {
         solveNight();
         AtomicBoolean hasFailed = new AtomicBoolean();
         platform.fates = action -> {
@@ -254,8 +254,46 @@ class InventoryConditionsTest extends NightTestBase {
             return Fate.SUCCEED;
         };
 
-        assertThat(applyPlan().getStatus()).isEqualTo(Status.ALL);
-        assertThat(platform.calls).containsExactly(WEB_MOVE, DISABLE, POWER_OFF, DISABLE, POWER_OFF);
+        assertThat(applyPlan().getStatus()).isEqualTo(Status.PART);
+        assertThat(platform.listCalls()).containsExactly("migrate web b a", "disable b", "power-off b", "enable b");
+    }
+
+    @Test
+    void aHostThatIsEnabledDuringItsDisablingStaysOn() throws IOException, InterruptedException {
+        solveNight();
+        platform.beforeInventory = () -> {
+            if (!platform.getHost("b").isEnabled) {
+                platform.enableHost("b");
+            }
+        };
+        options.setMaxReplans(0);
+
+        assertThat(joinProblems(applyPlan())).contains("Someone else has enabled the host.");
+        assertThat(applyPlan().getStatus()).isEqualTo(Status.PART);
+        assertThat(platform.calls).containsOnlyOnce(DISABLE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTemporaryHostWithAStoppedVmIsPoweredOffAgainUnlessThatVmStarts(boolean startsVm)
+            throws IOException, InterruptedException {
+        platform.vms.clear();
+        platform.addVm("left", "a", 20).isPinned = true;
+        platform.addVm("right", "b", 10).isPinned = true;
+        platform.addVm("first", "a", 44).antiAffinityGroup = "apart";
+        platform.addVm("second", "b", 40);
+        platform.getVm("left").antiAffinityGroup = "apart";
+        SimulatedPlatform.SimHost temporary = platform.addHost("c");
+        temporary.isOn = false;
+        temporary.isEnabled = false;
+        platform.addVm("archive", "c", 4).isStopped = true;
+        solveNight();
+        platform.beforeAction = action -> platform.getVm("archive").isStopped &= !(startsVm && temporary.isOn);
+        options.setMaxReplans(0);
+
+        assertThat(applyPlan().getStatus()).isEqualTo(startsVm ? Status.PART : Status.ALL);
+        assertThat(platform.listCalls()).contains("power-on c");
+        assertThat(temporary.isOn).isEqualTo(startsVm);
     }
 
     @Test

@@ -69,29 +69,6 @@ class KnownApplyIssueTest extends NightTestBase {
     }
 
     @Test
-    void aMoveThatFailsOnItsTargetDoesNotSplitAnAffinityGroup() throws IOException, InterruptedException {
-        platform.getVm("web").affinityGroup = "pair";
-        platform.addVm("cache", "b", 4).affinityGroup = "pair";
-        platform.getHost("b").isEnabled = false;
-        solveNight();
-        platform.fates = action -> {
-            if (action.equals(WEB_MOVE)) {
-                platform.getVm("web").host = "a";
-            }
-            return platform.calls.size() <= 2 ? Fate.FAIL : Fate.SUCCEED;
-        };
-
-        applyPlan();
-
-        assertThat(platform.getVm("web").host).isEqualTo("a");
-        expectFailure(
-                () -> assertThat(platform.getVm("cache").host)
-                        .as("the host of cache")
-                        .isEqualTo("a"),
-                "the host of cache");
-    }
-
-    @Test
     void aVmThatArrivesAfterTheInventoryPreventsAMove() throws IOException, InterruptedException {
         solveNight();
         platform.beforeAction = action -> platform.addVm("arrival", "a", 40);
@@ -102,27 +79,6 @@ class KnownApplyIssueTest extends NightTestBase {
         platform.violations.clear();
 
         expectFailure(() -> assertThat(violations).isEmpty(), "the target is full");
-    }
-
-    @Test
-    void anIncompletePlanViolatesNoSpreadGroup() throws IOException, InterruptedException {
-        // "web" goes to the domain of "db", which then fails to leave it.
-        platform.addHost("c").domain = "a";
-        platform.addHost("d");
-        platform.getHost("d").labels = "role=db";
-        platform.getHost("c").labels = "role=db";
-        platform.getHost("a").labels = "role=web";
-        platform.getVm("web").requiredLabels = "role=web";
-        platform.addVm("db", "c", 4).requiredLabels = "role=db";
-        List.of("web", "db").forEach(id -> platform.getVm(id).spreadGroup = "replicas");
-        List.of("b", "c").forEach(name -> platform.getHost(name).isEnabled = false);
-        solveNight();
-        injectFault(new Migration("db", "c", "d"), Fate.FAIL, 0);
-        options.setMaxReplans(0);
-
-        String problems = joinProblems(applyPlan());
-
-        expectFailure(() -> assertThat(problems).doesNotContain("has several VMs"), "spread_group");
     }
 
     @Test
@@ -144,26 +100,6 @@ class KnownApplyIssueTest extends NightTestBase {
         String problems = joinProblems(applyPlan());
 
         expectFailure(() -> assertThat(problems).isEmpty(), "within the window");
-    }
-
-    @Test
-    void aTemporaryHostWithAStoppedVmIsPoweredOffAgain() throws IOException, InterruptedException {
-        platform.vms.clear();
-        platform.addVm("left", "a", 20).isPinned = true;
-        platform.addVm("right", "b", 10).isPinned = true;
-        platform.addVm("first", "a", 44).antiAffinityGroup = "apart";
-        platform.addVm("second", "b", 40);
-        platform.getVm("left").antiAffinityGroup = "apart";
-        SimulatedPlatform.SimHost temporary = platform.addHost("c");
-        temporary.isOn = false;
-        temporary.isEnabled = false;
-        platform.addVm("archive", "c", 4).isStopped = true;
-        solveNight();
-        options.setMaxReplans(0);
-
-        String problems = joinProblems(applyPlan());
-
-        expectFailure(() -> assertThat(problems).isEmpty(), "It holds \"archive\"");
     }
 
     @Test

@@ -67,7 +67,7 @@ abstract class NightTestBase {
     /** Ends an apply without any cleanup once the platform has received {@code action}. */
     void killDuring(Action action) {
         assertThatThrownBy(() -> applyPlan(run, (event, endedCount, moveCount) -> {
-                    if (action.equals(event.action())) {
+                    if (event.kind() == ApplyEvent.Kind.STARTED && action.equals(event.action())) {
                         throw new CancellationException();
                     }
                 }))

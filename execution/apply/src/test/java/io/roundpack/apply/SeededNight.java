@@ -278,7 +278,7 @@ final class SeededNight {
             try (Application application = Application.open(runDirectory, driver, options)) {
                 return application.execute((event, endedCount, moveCount) -> {
                     repairCount += event.kind() == ApplyEvent.Kind.STARTED
-                                    && event.detail().contains("joins")
+                                    && event.detail().contains("_group.")
                             ? 1
                             : 0;
                     if (event.kind() != ApplyEvent.Kind.ENDED) {

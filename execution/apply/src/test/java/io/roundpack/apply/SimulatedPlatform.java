@@ -55,6 +55,8 @@ final class SimulatedPlatform {
         boolean isConnected = true;
         boolean hasAgent;
         boolean keepsOn;
+        /** The stopped VMs that it has held while it was off. */
+        List<SimVm> vmsAtBoot = List.of();
 
         SimHost(String name) {
             this.name = name;
@@ -358,6 +360,9 @@ final class SimulatedPlatform {
         HostChange change = (HostChange) action;
         SimHost host = getHost(change.host());
         lastHostChanges.put(host.name, change);
+        if (change.kind() == HostChange.Kind.POWER_ON) {
+            host.vmsAtBoot = listOccupants(host.name);
+        }
         switch (change.kind()) {
             case DISABLE, ENABLE -> host.isEnabled = change.kind() == HostChange.Kind.ENABLE;
             case POWER_OFF, POWER_ON -> host.isOn = change.kind() == HostChange.Kind.POWER_ON;
@@ -365,7 +370,8 @@ final class SimulatedPlatform {
     }
 
     synchronized void enableHost(String name) {
-        completeAction(new HostChange(HostChange.Kind.ENABLE, name));
+        getHost(name).isEnabled = true;
+        lastHostChanges.remove(name);
     }
 
     private Optional<String> checkChange(HostChange change) {
@@ -377,7 +383,10 @@ final class SimulatedPlatform {
         }
         return host.isEnabled
                 ? Optional.of("the host is enabled")
-                : listOccupants(host.name).stream().findFirst().map(vm -> "the host holds " + vm.id);
+                : listOccupants(host.name).stream()
+                        .filter(vm -> !vm.isStopped || !host.vmsAtBoot.contains(vm))
+                        .findFirst()
+                        .map(vm -> "the host holds " + vm.id);
     }
 
     private Optional<String> checkMove(Migration move) {

@@ -10,9 +10,14 @@ import io.roundpack.drivers.Action.Migration;
 import io.roundpack.formats.output.ApplyResult;
 import io.roundpack.formats.output.ApplyResult.Status;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An action that the platform hides ends only on evidence, and freezes what it touches until then. */
 class UnknownOutcomeTest extends NightTestBase {
@@ -134,5 +139,81 @@ class UnknownOutcomeTest extends NightTestBase {
 
         assertThat(applyPlan().getStatus()).isEqualTo(Status.PART);
         assertThat(platform.calls).containsOnlyOnce(POWER_OFF);
+    }
+
+    @Test
+    void aCallThatAKillHasPreventedIsSentByTheNextApply() throws IOException, InterruptedException {
+        solveNight();
+        options.schedulerFactory = () -> new LockstepScheduler(platform, () -> true);
+        List.of(WEB_MOVE, DISABLE, POWER_OFF).forEach(this::killBeforeCall);
+
+        assertThat(applyPlan().getStatus()).isEqualTo(Status.ALL);
+        assertThat(platform.calls).containsExactly(WEB_MOVE, DISABLE, POWER_OFF);
+    }
+
+    @Test
+    void aPowerLossLeavesItUnknownWhetherACallWasSent() throws IOException, InterruptedException {
+        solveNight();
+        options.schedulerFactory = () -> new LockstepScheduler(platform, () -> true);
+        killBeforeCall(WEB_MOVE);
+        Path file = run.resolve("apply/failures").resolve(FailureFiles.formatName(WEB_MOVE));
+        Files.writeString(file, Files.readString(file).replaceFirst("\\S+$", "another-boot-id"));
+
+        assertThat(joinProblems(applyPlan())).contains("The outcome is unknown of: " + WEB_MOVE.formatText());
+        assertThat(platform.calls).isEmpty();
+    }
+
+    private void killBeforeCall(Action action) {
+        killDuring(action);
+        assertThat(platform.calls).doesNotContain(action);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOverdueDisablingIsRepeatedOrUndone(boolean hasWindowEnded) throws IOException, InterruptedException {
+        solveNight();
+        options.setWindow(Duration.ofMinutes(hasWindowEnded ? 10 : 60)).setMaxReplans(0);
+        injectFault(DISABLE, Fate.HANG, 0);
+        applyPlan();
+        platform.pauseTime = Duration.ofMinutes(16);
+        injectFault(DISABLE, Fate.SUCCEED, 0);
+
+        assertThat(joinProblems(applyPlan())).doesNotContain("unknown", "may still be disabled");
+        assertThat(platform.calls).endsWith(hasWindowEnded ? ENABLE : POWER_OFF);
+    }
+
+    @Test
+    void anOverduePowerOnIsRepeated() throws IOException, InterruptedException {
+        Action powerOn = new HostChange(HostChange.Kind.POWER_ON, "c");
+        platform.getHost("b").isEnabled = false;
+        platform.getVm("base").memory = 60;
+        platform.addHost("c").isOn = false;
+        platform.getHost("c").isEnabled = false;
+        solveNight();
+        options.setMaxReplans(0);
+        injectFault(powerOn, Fate.HANG, 0);
+        applyPlan();
+        applyPlan();
+        assertThat(platform.calls).containsExactly(powerOn);
+        platform.pauseTime = Duration.ofMinutes(16);
+        injectFault(powerOn, Fate.SUCCEED, 0);
+
+        assertThat(joinProblems(applyPlan())).isEmpty();
+    }
+
+    @Test
+    void anOverduePowerOffEndsOnceItsHostIsEnabled() throws IOException, InterruptedException {
+        solveNight();
+        options.setMaxReplans(0);
+        injectFault(POWER_OFF, Fate.HANG, 0);
+        applyPlan();
+        platform.enableHost("b");
+        platform.pauseTime = Duration.ofHours(2);
+        assertThat(joinProblems(applyPlan())).doesNotContain("unknown");
+        // An operator's own maintenance.
+        platform.getHost("b").isEnabled = false;
+
+        assertThat(applyPlan().getStatus()).isEqualTo(Status.PART);
+        assertThat(platform.calls).containsExactly(WEB_MOVE, DISABLE, POWER_OFF);
     }
 }

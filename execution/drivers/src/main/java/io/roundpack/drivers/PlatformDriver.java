@@ -2,6 +2,7 @@ package io.roundpack.drivers;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -41,11 +42,13 @@ public interface PlatformDriver extends Closeable {
     /**
      * As {@link #performAction}. A driver whose work outlives this process, and can fail without a trace on the platform, overrides it.
      *
-     * @param failureFile gets the message of a failure, in UTF-8, before the move ceases to be listed as running. Its directory exists.
+     * @param failureFile says that the action has not been sent, so it must be deleted before anything is. It gets the message of a failure,
+     *     in UTF-8, before the action ceases to be listed as running. Its directory exists.
      */
-    default void performMigration(Action.Migration move, Duration timeout, Path failureFile)
+    default void performRecordedAction(Action action, Duration timeout, Path failureFile)
             throws IOException, InterruptedException {
-        performAction(move, timeout);
+        Files.deleteIfExists(failureFile);
+        performAction(action, timeout);
     }
 
     /** Returns the failure that the last inventory shows of {@code move}, whose VM is on its target, whoever has started it. */

@@ -33,6 +33,7 @@ record ApplyPresenter(boolean isDryRun, boolean isQuiet) implements ApplyListene
             case UNKNOWN -> "Outcome unknown: " + subject;
             case RESET -> "To be repeated: " + subject;
             case OBSOLETE -> "Not needed: " + subject;
+            case CLEARED -> "No longer failed: " + subject;
             case SKIPPED -> "Skipped: " + subject;
             case LEFT_DISABLED -> "The driver cannot " + subject + "It stays disabled.";
             case ENDED -> "";

@@ -98,9 +98,9 @@ public final class CommandDriver implements PlatformDriver {
     }
 
     @Override
-    public void performMigration(Action.Migration move, Duration timeout, Path failureFile)
+    public void performRecordedAction(Action action, Duration timeout, Path failureFile)
             throws IOException, InterruptedException {
-        runAction(move, timeout, Optional.of(failureFile));
+        runAction(action, timeout, Optional.of(failureFile));
     }
 
     private void runAction(Action action, Duration timeout, Optional<Path> failureFile)

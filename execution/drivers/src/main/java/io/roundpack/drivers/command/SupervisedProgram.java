@@ -26,9 +26,10 @@ final class SupervisedProgram {
 
     private static final List<String> SUPERVISOR = List.of("timeout", "--kill-after=10s");
     private static final int PROGRAM_INDEX = SUPERVISOR.size() + 1;
-    /** Runs its arguments, and writes a status that is a failure to the file $0. It outlasts a signal to all processes. */
+    /** Deletes the file $0, runs its arguments, and writes a status that is a failure to that file. It outlasts a signal to all processes. */
     private static final String RECORDING_SCRIPT = """
             trap : HUP INT TERM
+            rm -f "$0" || exit 1
             "$@" && exit
             status=$?
             if ((status <= %d && status != %d)); then

@@ -38,8 +38,7 @@ public final class OpenStackDriver implements PlatformDriver {
     private final Optional<CommandDriver> powerDriver;
     private final String platformId;
     /**
-     * The hosts whose disabling has included the wait for the scheduler. Their power-off calls the program at once, because a kill
-     * before that call would leave its outcome unknown.
+     * The hosts whose disabling has included the wait for the scheduler. Their power-off calls the program at once.
      */
     private final Set<String> settledHosts = ConcurrentHashMap.newKeySet();
 
@@ -136,11 +135,27 @@ public final class OpenStackDriver implements PlatformDriver {
         if (action instanceof Action.Migration move) {
             new LiveMigration(client, poller, move).perform(timeout);
         } else {
-            changeHost((HostChange) action, timeout);
+            changeHost((HostChange) action, timeout, driver -> driver.performAction(action, timeout));
         }
     }
 
-    private void changeHost(HostChange change, Duration timeout) throws IOException, InterruptedException {
+    /** A power-off changes nothing until its program runs, which may be half a minute after this call. */
+    @Override
+    public void performRecordedAction(Action action, Duration timeout, Path failureFile)
+            throws IOException, InterruptedException {
+        if (action instanceof HostChange change && change.kind() == HostChange.Kind.POWER_OFF) {
+            changeHost(change, timeout, driver -> driver.performRecordedAction(change, timeout, failureFile));
+        } else {
+            PlatformDriver.super.performRecordedAction(action, timeout, failureFile);
+        }
+    }
+
+    private interface PowerOffCall {
+        void callProgram(CommandDriver driver) throws IOException, InterruptedException;
+    }
+
+    private void changeHost(HostChange change, Duration timeout, PowerOffCall powerOff)
+            throws IOException, InterruptedException {
         ComputeService service = prepareChange(change);
         switch (change.kind()) {
             case DISABLE -> {
@@ -158,7 +173,7 @@ public final class OpenStackDriver implements PlatformDriver {
                 updateService(service, Map.of("status", "enabled"));
             }
             case POWER_OFF -> {
-                getPowerDriver().performAction(change, timeout);
+                powerOff.callProgram(getPowerDriver());
                 recordPowerOff(change.host());
             }
             case POWER_ON -> powerOn(change, service, timeout);

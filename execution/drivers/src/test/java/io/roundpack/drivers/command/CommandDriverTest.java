@@ -73,7 +73,7 @@ class CommandDriverTest {
         Path failureFile = directory.resolve("it's $HOME");
 
         Thread.currentThread().interrupt();
-        assertThatThrownBy(() -> driver.performMigration(move, TIMEOUT, failureFile))
+        assertThatThrownBy(() -> driver.performRecordedAction(move, TIMEOUT, failureFile))
                 .isInstanceOf(InterruptedException.class);
         await().atMost(TIMEOUT).until(() -> driver.listRunningActions().contains(move));
         Files.createFile(directory.resolve("release"));
@@ -90,7 +90,7 @@ class CommandDriverTest {
     void aFailureAfterSigtermToAllProcessesIsReported() throws IOException {
         CommandDriver driver = createDriver("trap 'exit 1' TERM; touch started; while :; do sleep 0.05; done");
         FutureTask<Boolean> call = new FutureTask<>(() -> {
-            driver.performMigration(new Migration("web", "a", "b"), TIMEOUT, directory.resolve("failure"));
+            driver.performRecordedAction(new Migration("web", "a", "b"), TIMEOUT, directory.resolve("failure"));
             return true;
         });
         new Thread(call).start();

@@ -3,7 +3,6 @@ package io.roundpack.system.commands;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roundpack.system.harness.Distribution;
-import io.roundpack.system.harness.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +12,7 @@ import java.time.ZoneId;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class NightExampleTest extends CommandTestBase {
@@ -69,7 +69,6 @@ class NightExampleTest extends CommandTestBase {
     }
 
     @Test
-    @ExpectedFailure("the calls of the third night")
     void aPowerOffThatFailedOnTwoNightsIsRepeatedOnTheThird() throws IOException {
         writeFile("2020-01-01/run/apply/journal.jsonl", "");
         writeFile("2020-01-01/run/apply/result.json", "The outcome is unknown of: power-off");
@@ -104,5 +103,25 @@ class NightExampleTest extends CommandTestBase {
         runNight(LAUNCHER, 3);
 
         assertThat(harness.resolvePath("calls")).content().startsWith("solve ");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"cancelled, false, resume", "cancelled, true, apply", "deadline, false, apply"})
+    void aSolveThatWasStoppedIsResumedUntilApplyHasBegun(String stopReason, boolean hasJournal, String expectedCommand)
+            throws IOException {
+        LocalDate today = LocalDate.now(ZoneId.systemDefault());
+        for (LocalDate date : List.of(today, today.plusDays(1))) {
+            writeFile(date + "/input/vms.csv", "");
+            writeFile(date + "/run/run.pb", "");
+            writeFile(date + "/run/result.json", "{\n  \"stop_reason\": \"" + stopReason + "\"\n}");
+            writeFile(date + "/run/apply/result.json", "");
+            if (hasJournal) {
+                writeFile(date + "/run/apply/journal.jsonl", "");
+            }
+        }
+
+        runNight(LAUNCHER, 3);
+
+        assertThat(harness.resolvePath("calls")).content().startsWith(expectedCommand + " ");
     }
 }
