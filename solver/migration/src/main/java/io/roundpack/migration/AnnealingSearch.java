@@ -16,9 +16,20 @@ record AnnealingSearch(Findings findings) {
     /** The rest of a budget is for the order. */
     private static final double SEARCH_SHARE = 0.85;
 
+    /** Less does not even assign the items of the hosts that a repair empties. */
+    private static final long MIN_WORK_PER_ITEM = 2000;
+
     /** Repairs the current placement on each of the ascending {@code hostCounts}, where a plan can still improve. */
     void repairPlacements(List<Integer> hostCounts, WorkBudget budget) {
+        boolean isLarge = new MigrationBudget(findings.migrationInstance).usesShards();
         for (int index = 0; index < hostCounts.size(); index++) {
+            // The setup of a large repair exceeds a short budget, and without a search only the last count has a
+            // chance.
+            if (isLarge
+                    && index < hostCounts.size() - 1
+                    && budget.getRemaining() < MIN_WORK_PER_ITEM * findings.migrationInstance.getItemCount()) {
+                continue;
+            }
             int hostCount = hostCounts.get(index);
             WorkBudget slice = budget.createSlice(budget.getRemaining() / (hostCounts.size() - index));
             if (!findings.isOptimal(hostCount)) {

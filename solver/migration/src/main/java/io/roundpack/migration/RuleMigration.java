@@ -54,6 +54,7 @@ final class RuleMigration implements MigrationPhase {
     private static final long MERGE_WORK = WorkBudget.UNITS_PER_SECOND / 5;
     private static final long MERGE_WORK_PER_ITEM = 20_000;
     private static final long FALLBACK_WORK_PER_ITEM = 100_000;
+    private static final long MIN_REPAIR_WORK_PER_ITEM = 10_000;
 
     /**
      * The ordinary phase for one incumbent.
@@ -308,6 +309,11 @@ final class RuleMigration implements MigrationPhase {
     @Override
     public ByteString computeFallback(
             Solution incumbent, ByteString content, long maxBudget, BooleanSupplier isTimedOut) {
+        if (content.isEmpty() && !canUseRelaxedPlans(incumbent, maxBudget)) {
+            MigrationState empty = MigrationState.getDefaultInstance();
+            return completeState(createGate(incumbent, empty, 0), empty.toBuilder())
+                    .toByteString();
+        }
         MigrationState parsed = readState(new SearchState(incumbent, 0, content));
         SearchState relaxed = relaxState(new SearchState(incumbent, 0, content), parsed);
         MigrationState.Builder next = parsed.toBuilder()
@@ -326,6 +332,17 @@ final class RuleMigration implements MigrationPhase {
         }
         gate.repairBlockedPlan(new WorkBudget(work, isTimedOut));
         return completeState(gate, next).toByteString();
+    }
+
+    /**
+     * A large plan of the relaxation violates some spread group, so it is of no use without the work for a repair. Only a limit on moves
+     * that excludes the incumbent still needs it.
+     */
+    private boolean canUseRelaxedPlans(Solution incumbent, long maxBudget) {
+        return maxBudget >= MIN_REPAIR_WORK_PER_ITEM * migrationInstance.getItemCount()
+                || !new MigrationBudget(migrationInstance).usesShards()
+                || record.getFailureRules().getSpreadGroupsCount() == 0
+                || excludesObjective(incumbent.objective());
     }
 
     /** The inner phase's objective is no higher than the incumbent's. Its tasks still see whether the search has a gap. */

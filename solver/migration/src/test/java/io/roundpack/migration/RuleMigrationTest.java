@@ -161,6 +161,19 @@ class RuleMigrationTest {
         assertThat(checkPlans(record, incumbent, content).getMovesCount()).isPositive();
     }
 
+    @Test
+    void largeFallbackWithoutTimeOrdersNoPlanThatViolatesASpreadGroup() throws Exception {
+        ProblemRecord record = createInstance(510, CAPACITY);
+        Solution incumbent = createIncumbent(record);
+
+        ByteString content =
+                MigrationPhase.fromRecord(record).computeFallback(incumbent, ByteString.EMPTY, 0, () -> true);
+
+        assertThat(checkPlans(record, incumbent, content).getMovesCount()).isPositive();
+        assertThat(MigrationState.parseFrom(content).getRelaxedState().getPlansCount())
+                .isZero();
+    }
+
     private static PlanRecord selectFallbackPlan(ProblemRecord record, Solution incumbent)
             throws InvalidProtocolBufferException {
         ByteString content =

@@ -111,7 +111,18 @@ final class HostLoads {
         return !Arrays.equals(getLimits(host, false), getLimits(host, true));
     }
 
-    private long[] getLimits(int host, boolean usesHeadroom) {
+    /** Returns whether {@code host} has a VM whose demands were rounded down. */
+    boolean hasDeficit(int host) {
+        return !loweredVms.isEmpty() && loweredVms.containsKey(host);
+    }
+
+    /** Requires a host that can receive a VM, whose loads therefore have no carry. */
+    long[] copyLoads(int host) {
+        return Arrays.copyOfRange(loads, host * dimensionCount, (host + 1) * dimensionCount);
+    }
+
+    /** Callers must not modify the array. */
+    long[] getLimits(int host, boolean usesHeadroom) {
         return (usesHeadroom ? loadLimits : usableCapacities)[Math.min(host, loadLimits.length - 1)];
     }
 
@@ -130,9 +141,9 @@ final class HostLoads {
                 return false;
             }
         }
-        boolean hasDeficit = !loweredVms.isEmpty() && loweredVms.containsKey(host);
+        boolean hasDeficit = hasDeficit(host);
         for (RunningVm vm : vms) {
-            if (!hosts.acceptsItem(host, vm.item) || (vm.groups.length > 0 && hasConflict(vm, host))) {
+            if (!hosts.acceptsItem(host, vm.item) || (vm.groups.length > 0 && hasConflict(vm, groupedVms.get(host)))) {
                 return false;
             }
             hasDeficit |= vm.deficits.length > 0;
@@ -162,8 +173,9 @@ final class HostLoads {
         return true;
     }
 
-    private boolean hasConflict(RunningVm vm, int host) {
-        if (groupedVms.get(host).isEmpty()) {
+    /** Returns whether {@code vm} shares a conflict group with one of {@code others}. */
+    boolean hasConflict(RunningVm vm, List<RunningVm> others) {
+        if (others.isEmpty()) {
             return false;
         }
         if (vm.index != markedVmIndex) {
@@ -174,7 +186,7 @@ final class HostLoads {
             }
             checkCount += vm.groups.length / GROUPS_PER_CHECK;
         }
-        for (RunningVm other : groupedVms.get(host)) {
+        for (RunningVm other : others) {
             checkCount += 1 + other.groups.length / GROUPS_PER_CHECK;
             for (int group : other.groups) {
                 if (markedGroups.get(group)) {
@@ -183,6 +195,11 @@ final class HostLoads {
             }
         }
         return false;
+    }
+
+    /** Counts work as large as that of {@link #canReceive}. */
+    void chargeCheck() {
+        checkCount++;
     }
 
     /** Returns the work of all checks so far. */

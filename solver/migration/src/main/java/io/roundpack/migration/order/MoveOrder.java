@@ -10,6 +10,7 @@ import io.roundpack.migration.proto.GoalRecord;
 import io.roundpack.migration.proto.MoveRecord;
 import io.roundpack.migration.proto.Obstacle;
 import io.roundpack.migration.proto.PlanRecord;
+import io.roundpack.migration.proto.PlanRecordOrBuilder;
 import io.roundpack.model.HostSupply;
 import io.roundpack.model.MoveDurations;
 import io.roundpack.packing.node.SeededRandom;
@@ -29,7 +30,19 @@ public final class MoveOrder {
             OptionalLong.of(2L * MoveDurations.SETUP_SECONDS),
             OptionalLong.of(4L * MoveDurations.SETUP_SECONDS));
 
+    /** A large plan takes the second of those first. The others gain little over it, so they follow only up to this share above the window. */
+    private static final List<OptionalLong> LARGE_SHARING_LIMITS =
+            List.of(SHARING_LIMITS.get(1), SHARING_LIMITS.get(2), SHARING_LIMITS.get(0));
+
+    private static final double MAX_RETRIED_EXCESS_SHARE = 0.1;
+    private static final int MIN_LARGE_MOVE_COUNT = 5000;
+
     private MoveOrder() {}
+
+    /** Returns whether ordering the moves of {@code plan} again takes a noticeable part of a deadline. */
+    public static boolean isLarge(PlanRecordOrBuilder plan) {
+        return plan.getMovesCount() >= MIN_LARGE_MOVE_COUNT;
+    }
 
     /** Returns the plan that leads to the feasible placement {@code hostByItem}, whatever the {@code budget}. */
     public static PlanRecord createPlan(
@@ -54,8 +67,17 @@ public final class MoveOrder {
             sequence =
                     new MovePriorities(migrationInstance, hostByItem, transfers, Goal.EARLY_END, budget).getSequence();
         }
-        for (int index = 0; index < SHARING_LIMITS.size() && excessSeconds > 0; index++) {
-            PlanRecord.Builder compact = createSteps(migrationInstance, sequence, SHARING_LIMITS.get(index), budget);
+        List<OptionalLong> limits = isLarge(plan) ? LARGE_SHARING_LIMITS : SHARING_LIMITS;
+        double maxRetriedExcess = isLarge(plan)
+                ? MAX_RETRIED_EXCESS_SHARE
+                        * (double) migrationInstance.getRecord().getSchedule().getWindowSeconds()
+                : Double.POSITIVE_INFINITY;
+        for (int index = 0;
+                index < limits.size()
+                        && excessSeconds > 0
+                        && (index == 0 || (double) excessSeconds <= maxRetriedExcess);
+                index++) {
+            PlanRecord.Builder compact = createSteps(migrationInstance, sequence, limits.get(index), budget);
             long compactExcessSeconds = times.computeExcessSeconds(compact);
             if (compactExcessSeconds < excessSeconds) {
                 plan = compact;

@@ -40,7 +40,7 @@ public record MoveTimes(MigrationRecord record) {
         return schedule.hasWindowSeconds() ? Math.max(0, computeSeconds(plan) - schedule.getWindowSeconds()) : 0;
     }
 
-    private long computeSeconds(PlanRecordOrBuilder plan) {
+    public long computeSeconds(PlanRecordOrBuilder plan) {
         Map<Integer, Integer> movedHosts = new HashMap<>();
         List<Copy<Integer>> step = new ArrayList<>();
         long seconds = 0;

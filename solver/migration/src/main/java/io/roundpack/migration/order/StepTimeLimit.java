@@ -1,58 +1,89 @@
 package io.roundpack.migration.order;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
 import com.google.common.primitives.Longs;
 import io.roundpack.model.MoveDurations;
 import io.roundpack.model.MoveDurations.Copy;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
- * Keeps one step as short as its first transfer. A short move beside a long one halves the long one's speed for the whole step, and
+ * Keeps each step as short as its first transfer. A short move beside a long one halves the long one's speed for the whole step, and
  * saves only its own duration. See journal/plan-in-time.md.
  */
 final class StepTimeLimit {
-    private final ListMultimap<Integer, Copy<Integer>> copiesBySource = ArrayListMultimap.create();
-    private final ListMultimap<Integer, Copy<Integer>> copiesByTarget = ArrayListMultimap.create();
-    private final long maxSeconds;
+    private final long maxSharingSeconds;
+    /** By host, the copies of the current step. */
+    private final List<List<Copy<Integer>>> departures;
+
+    private final List<List<Copy<Integer>>> arrivals;
+    private final List<Copy<Integer>> stepCopies = new ArrayList<>();
+    private long maxSeconds;
+
+    /** @param maxSharingSeconds the longest duration alone at which a step's first transfer leaves time for sharing its links */
+    StepTimeLimit(int hostLimit, long maxSharingSeconds) {
+        this.maxSharingSeconds = maxSharingSeconds;
+        departures = createLists(hostLimit);
+        arrivals = createLists(hostLimit);
+    }
+
+    private static List<List<Copy<Integer>>> createLists(int count) {
+        return Stream.<List<Copy<Integer>>>generate(ArrayList::new).limit(count).toList();
+    }
 
     /**
      * Starts a step with the copies of its first transfer.
      *
      * @param sharedSeconds the duration of that transfer if its links are shared
-     * @param maxSharingSeconds the longest duration alone at which it leaves time for that
      */
-    StepTimeLimit(List<Copy<Integer>> copies, long sharedSeconds, long maxSharingSeconds) {
+    void startStep(List<Copy<Integer>> copies, long sharedSeconds) {
+        for (Copy<Integer> copy : stepCopies) {
+            departures.get(copy.source()).clear();
+            arrivals.get(copy.target()).clear();
+        }
+        stepCopies.clear();
         long seconds = Longs.max(MoveDurations.computeSeconds(copies));
         maxSeconds = seconds <= maxSharingSeconds ? Math.max(seconds, sharedSeconds) : seconds;
-        copies.forEach(this::addCopy);
+        addCopies(copies);
     }
 
-    /** Adds {@code copies} unless they would make a move exceed the limit, and returns whether it has. */
-    boolean tryAddCopies(List<Copy<Integer>> copies) {
-        copies.forEach(this::addCopy);
-        if (copies.stream()
-                .allMatch(copy -> isWithinLimit(copiesBySource.get(copy.source()))
-                        && isWithinLimit(copiesByTarget.get(copy.target())))) {
-            return true;
+    /** Returns whether no move of the step would exceed the limit beside {@code copies}. */
+    boolean allowsCopies(List<Copy<Integer>> copies) {
+        addCopies(copies);
+        boolean isAllowed = true;
+        for (int index = 0; index < copies.size() && isAllowed; index++) {
+            Copy<Integer> copy = copies.get(index);
+            isAllowed = isWithinLimit(arrivals.get(copy.target())) && isWithinLimit(departures.get(copy.source()));
         }
+        for (int count = 0; count < copies.size(); count++) {
+            Copy<Integer> copy = removeLast(stepCopies);
+            var unusedDeparture = removeLast(departures.get(copy.source()));
+            var unusedArrival = removeLast(arrivals.get(copy.target()));
+        }
+        return isAllowed;
+    }
+
+    void addCopies(List<Copy<Integer>> copies) {
         for (Copy<Integer> copy : copies) {
-            copiesBySource.remove(copy.source(), copy);
-            copiesByTarget.remove(copy.target(), copy);
+            stepCopies.add(copy);
+            departures.get(copy.source()).add(copy);
+            arrivals.get(copy.target()).add(copy);
         }
-        return false;
     }
 
-    private void addCopy(Copy<Integer> copy) {
-        copiesBySource.put(copy.source(), copy);
-        copiesByTarget.put(copy.target(), copy);
+    private static Copy<Integer> removeLast(List<Copy<Integer>> copies) {
+        return copies.remove(copies.size() - 1);
     }
 
     private boolean isWithinLimit(List<Copy<Integer>> copies) {
-        return copies.stream()
-                .allMatch(copy -> copy.computeSeconds(
-                                copiesBySource.get(copy.source()).size(),
-                                copiesByTarget.get(copy.target()).size())
-                        <= maxSeconds);
+        for (Copy<Integer> copy : copies) {
+            if (copy.computeSeconds(
+                            departures.get(copy.source()).size(),
+                            arrivals.get(copy.target()).size())
+                    > maxSeconds) {
+                return false;
+            }
+        }
+        return true;
     }
 }
