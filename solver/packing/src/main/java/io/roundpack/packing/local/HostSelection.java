@@ -66,6 +66,8 @@ public final class HostSelection {
     private final int[] counts;
     /** That of {@link #counts}. */
     private long cost;
+    /** The sum of {@link #counts}. */
+    private long hostCount;
 
     /** Starts from the hosts of {@code patterns}, raised and lowered to the ranges of {@code node}. */
     HostSelection(PackingNode node, List<Pattern> patterns) {
@@ -362,7 +364,7 @@ public final class HostSelection {
 
     private long computeObjective(int hostType, int change) {
         counts[hostType] += change;
-        int paddingCost = hosts.computePaddingCost(counts);
+        int paddingCost = hosts.computePaddingCost(counts, hostCount + change);
         counts[hostType] -= change;
         return cost + (long) change * hosts.getSupply().getCost(hostType) + paddingCost;
     }
@@ -381,6 +383,7 @@ public final class HostSelection {
 
     private void changeCount(int hostType, int change) {
         counts[hostType] += change;
+        hostCount += change;
         cost += (long) change * hosts.getSupply().getCost(hostType);
         for (int row = 0; row < coverages.length; row++) {
             coverages[row] += change * shares[hostType][row];

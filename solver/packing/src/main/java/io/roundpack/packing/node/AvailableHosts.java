@@ -131,10 +131,17 @@ public final class AvailableHosts {
      * that is 0, because the minimum is then a lower bound like any other.
      */
     public int computePaddingCost(int[] counts) {
-        if (!supply.hasCosts() || minHostCount == 0) {
+        return supply.hasCosts() && minHostCount > 0
+                ? computePaddingCost(counts, Arrays.stream(counts).sum())
+                : 0;
+    }
+
+    /** As {@link #computePaddingCost(int[])}, in constant time unless {@code hostCount}, the sum of {@code counts}, is below the minimum. */
+    public int computePaddingCost(int[] counts, long hostCount) {
+        if (!supply.hasCosts() || hostCount >= minHostCount) {
             return 0;
         }
-        int missingCount = minHostCount - Arrays.stream(counts).sum();
+        int missingCount = (int) (minHostCount - hostCount);
         int cost = 0;
         for (int rank = 0; rank < counts.length - 1 && missingCount > 0; rank++) {
             int hostType = supply.getTypeByCostRank(rank);

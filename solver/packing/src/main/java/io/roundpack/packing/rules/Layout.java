@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.roundpack.model.HostAssignment;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -99,11 +98,13 @@ final class Layout {
 
     /** Returns {@code items} with the restricted ones first, and otherwise by descending size. */
     int[] sortItems(IntStream items) {
-        return items.boxed()
-                .sorted(Comparator.<Integer, Boolean>comparing(item -> !model.isRestricted(item))
-                        .thenComparingDouble(item -> -model.sizes[item]))
-                .mapToInt(Integer::intValue)
-                .toArray();
+        int[] unsorted = items.toArray();
+        long[] keys = new long[unsorted.length];
+        Arrays.setAll(keys, index -> (long) model.sizeRanks[unsorted[index]] << Integer.SIZE | index);
+        Arrays.sort(keys);
+        int[] sorted = new int[keys.length];
+        Arrays.setAll(sorted, index -> unsorted[(int) keys[index]]);
+        return sorted;
     }
 
     /** Returns the other members of {@code group} that exclude {@code item} from {@code host}, which need not be active. */

@@ -40,6 +40,9 @@ public final class RuleModel {
     /** By item, its weighted demand. */
     final double[] sizes;
 
+    /** By item, its rank with the restricted items first, and otherwise by descending size. Equal items have equal ranks. */
+    final int[] sizeRanks;
+
     /** By item, the indexes of its conflict groups. */
     final int[][] groupsByItem;
 
@@ -112,6 +115,7 @@ public final class RuleModel {
         sizes = Arrays.stream(demands)
                 .mapToDouble(demand -> Vectors.computeDotProduct(demand, scales))
                 .toArray();
+        sizeRanks = rankItems(supply, sizes);
 
         ConflictGroups groups = instance.getConflictGroups();
         itemsByGroup = new int[groups.getGroupCount()][];
@@ -137,6 +141,18 @@ public final class RuleModel {
             }
         }
         Arrays.stream(origins).filter(host -> host != NO_HOST).forEach(occupiedHosts::set);
+    }
+
+    private static int[] rankItems(HostSupply supply, double[] sizes) {
+        double[] sortedSizes = sizes.clone();
+        Arrays.sort(sortedSizes);
+        int[] ranks = new int[sizes.length];
+        // The binary search returns the same index for equal sizes.
+        Arrays.setAll(
+                ranks,
+                item -> (supply.getRestriction(item) == HostSupply.UNRESTRICTED ? 2 : 1) * sizes.length
+                        - Arrays.binarySearch(sortedSizes, sizes[item]));
+        return ranks;
     }
 
     private static int[] selectDimensions(Instance instance, FailureRules rules, int[] hosts) {
