@@ -41,6 +41,7 @@ public final class ResultStager<T> implements AutoCloseable {
     // Guarded by this.
     private final List<Future<?>> stagings = new ArrayList<>();
     private @Nullable T staged;
+    private boolean lacksSearch = true;
     private Duration stagingTime = Duration.ZERO;
     /** The number of the staging that built {@link #staged}. The first has number 1. */
     private int stagedNumber;
@@ -106,6 +107,10 @@ public final class ResultStager<T> implements AutoCloseable {
                 Optional.of(Comparators.max(Duration.ZERO, extendedTime.minus(regularTime)))
                         .filter(overtime -> forecast.lacksSearch()),
                 slowdown);
+    }
+
+    public synchronized boolean hasStagedResult(Predicate<T> condition) {
+        return staged != null && condition.test(staged);
     }
 
     /** Stages the latest round at once, and waits for that until the end of the search. */
@@ -194,7 +199,7 @@ public final class ResultStager<T> implements AutoCloseable {
     }
 
     private OutputForecast forecastOutput() {
-        return group.forecastOutput(this, staged == null || source.lacksSearch(staged));
+        return group.forecastOutput(this, lacksSearch);
     }
 
     private void recordTime() {
@@ -271,6 +276,7 @@ public final class ResultStager<T> implements AutoCloseable {
         runningCount--;
         if (number > stagedNumber) {
             staged = result;
+            lacksSearch = source.lacksSearch(result);
             stagedNumber = number;
             stagingTime = time;
             recordTime();

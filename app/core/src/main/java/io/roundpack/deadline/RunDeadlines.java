@@ -197,9 +197,14 @@ public record RunDeadlines(Deadline search, Deadline cutoff, Deadline result, Du
 
     /** Returns the time for reducing the moves of a plan that no round has searched. It leaves {@link #outputTime}. */
     public Duration getFallbackTime() {
+        return getFallbackTime(Duration.ZERO);
+    }
+
+    /** As {@link #getFallbackTime()}, and leaves {@code margin} too. */
+    public Duration getFallbackTime(Duration margin) {
         return Comparators.min(
                 getRemainingTime(result).dividedBy(FALLBACK_TIME_DIVISOR),
-                getRemainingTime(result.offset(-outputTime.toNanos(), NANOSECONDS)));
+                getRemainingTime(result.offset(-outputTime.plus(margin).toNanos(), NANOSECONDS)));
     }
 
     /** Returns how long to wait for a {@code deadline} that may move. A distant one is read rarely. */

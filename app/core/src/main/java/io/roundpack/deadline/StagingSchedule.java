@@ -31,8 +31,6 @@ public record StagingSchedule(RunDeadlines estimated, Duration availableTime, Du
     /** A later plan may have more moves and rows than the measured one, and gets half as much time again, up to this share. */
     private static final double MAX_MARGIN_SHARE = 0.1;
 
-    /** Round 0 often has no moves. A searched plan takes up to this multiple of its output, to order and replay them. */
-    private static final int SEARCHED_OUTPUT_FACTOR = 2;
     /** The bytes of a result are written within this share of the time that checks and formats them. */
     private static final double BYTE_WRITE_SHARE = 0.1;
 
@@ -90,7 +88,17 @@ public record StagingSchedule(RunDeadlines estimated, Duration availableTime, Du
     /** Returns the time to expect of the next output, if that of round 0 has taken {@code stagingTime}. A small input's is warm by then. */
     public Duration extrapolateFirstStaging(Duration stagingTime) {
         return Comparators.max(
-                stagingTime, Comparators.min(stagingTime.multipliedBy(SEARCHED_OUTPUT_FACTOR), estimated.outputTime()));
+                stagingTime, Comparators.min(extrapolateStaging(stagingTime, 0, 1), estimated.outputTime()));
+    }
+
+    /**
+     * Returns the time to expect of the next output. Moving every VM doubles it, since the moves are ordered and replayed.
+     *
+     * @param stagedShare the share of the VMs that the largest plan of the staging has moved
+     * @param nextShare the same for the next output
+     */
+    public static Duration extrapolateStaging(Duration stagingTime, double stagedShare, double nextShare) {
+        return multiplyTime(stagingTime, Math.max(1, (1 + Math.min(1, nextShare)) / (1 + stagedShare)));
     }
 
     /** Returns the deadlines within which the result of the last round is expected to be complete. */

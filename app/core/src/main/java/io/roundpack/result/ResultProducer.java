@@ -52,6 +52,7 @@ public final class ResultProducer {
     private final Workload workload;
     private final OutputDirectory directory;
     private volatile RunDeadlines deadlines;
+    private volatile Duration fallbackMargin = Duration.ZERO;
     private final @Nullable ClusterClient client;
     /** Whether the command started after the deadline, which it therefore cannot miss. */
     private final boolean isCollectedLate;
@@ -92,6 +93,11 @@ public final class ResultProducer {
     /** Replaces the deadlines for the result of the last round. */
     public void setDeadlines(RunDeadlines newDeadlines) {
         deadlines = newDeadlines;
+    }
+
+    /** Makes the search for the moves of the last round's result leave {@code margin} in addition to the time of the output. */
+    void setFallbackMargin(Duration margin) {
+        fallbackMargin = margin;
     }
 
     /**
@@ -258,12 +264,17 @@ public final class ResultProducer {
     private CheckedPlan preparePlan(ResultBuilder builder, RoundReport round, BooleanSupplier isStopRequested)
             throws IOException {
         try (CpuPermit unused = acquirePermit()) {
-            Duration fallbackTime =
-                    (isCollectedLate ? deadlines.extendTo(RunDeadlines.LATE_SPARE_TIME) : deadlines).getFallbackTime();
+            Duration fallbackTime = getFallbackTime();
             return fallbackTime.isZero() || round.refinement().getCompletedRoundCount() > 0
                     ? prepareShortestPlan(builder, round)
                     : builder.preparePlan(fallbackTime, isStopRequested);
         }
+    }
+
+    /** Returns the time that the result of the last round may now take to reduce moves that no round has searched. */
+    public Duration getFallbackTime() {
+        return (isCollectedLate ? deadlines.extendTo(RunDeadlines.LATE_SPARE_TIME) : deadlines)
+                .getFallbackTime(fallbackMargin);
     }
 
     /** Orders and checks the plan of {@code round} once, however many results need it. */

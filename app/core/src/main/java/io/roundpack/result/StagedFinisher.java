@@ -10,6 +10,7 @@ import io.roundpack.deadline.StagingSchedule;
 import io.roundpack.engine.RoundReport;
 import io.roundpack.engine.StopReason;
 import io.roundpack.engine.TimeForecast;
+import io.roundpack.migration.MoveSummary;
 import io.roundpack.model.Outcome;
 import io.roundpack.output.RoundLog;
 import io.roundpack.output.RunOutcomes;
@@ -30,7 +31,7 @@ public final class StagedFinisher implements Finisher {
     private final ResultFiles files;
     private final RoundLog log;
     private final ResultStager<Delivery> stager;
-    private @Nullable RoundReport lastRound;
+    private volatile @Nullable RoundReport lastRound;
 
     public StagedFinisher(StagingSchedule schedule, StagingGroup group, ResultProducer producer, ResultFiles files) {
         this.schedule = schedule;
@@ -49,7 +50,22 @@ public final class StagedFinisher implements Finisher {
 
         @Override
         public Duration predictTime(Delivery result, Duration time) {
-            return result.reported().lastRound().round() == 0 ? schedule.extrapolateFirstStaging(time) : time;
+            RunResult staged = result.reported();
+            if (staged.lastRound().round() == 0) {
+                return schedule.extrapolateFirstStaging(time);
+            } else if (staged.moves().isEmpty()) {
+                return time;
+            }
+            int vmCount = staged.plan().getWorkload().getVms().size();
+            int stagedMoveCount = staged.moves().get().tradeOffs().stream()
+                    .mapToInt(MoveSummary.TradeOff::moveCount)
+                    .max()
+                    .orElse(0);
+            // Until a round has a plan, the output may have to order the moves to a new incumbent.
+            int nextMoveCount =
+                    requireNonNull(lastRound).findRefinementObjective().orElse(vmCount);
+            return StagingSchedule.extrapolateStaging(
+                    time, (double) stagedMoveCount / vmCount, (double) nextMoveCount / vmCount);
         }
 
         @Override
@@ -112,6 +128,13 @@ public final class StagedFinisher implements Finisher {
         }
         RunDeadlines deadlines = stager.getDeadlines();
         producer.setDeadlines(deadlines);
+        if (round != null
+                && round.round() > 0
+                && !stager.hasStagedResult(
+                        staged -> !round.changesResult(staged.reported().lastRound()))) {
+            // A late result would lose the round, and a longer search for moves gains far less.
+            producer.setFallbackMargin(deadlines.outputTime());
+        }
         AtomicBoolean hasFailed = new AtomicBoolean(stop.reason() == StopReason.FAILED
                 || stop.reason() == StopReason.TASKS_FAILED
                 || log.getRejection().isPresent());

@@ -9,6 +9,8 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class StagingScheduleTest {
     private static final Deadline.Ticker FIXED_TICKER = new Deadline.Ticker() {
@@ -113,6 +115,13 @@ class StagingScheduleTest {
                 .isEqualTo(Duration.ofSeconds(6));
         assertThat(createSchedule(30_000, 4000, 100).orElseThrow().extrapolateFirstStaging(stagingTime))
                 .isEqualTo(stagingTime);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 1, 6000", "0, 0.5, 4500", "0.5, 0.5, 3000", "1, 1, 3000", "1, 0, 3000"})
+    void aLaterOutputGrowsWithTheMovesOfItsPlan(double stagedShare, double nextShare, long expectedMillis) {
+        assertThat(StagingSchedule.extrapolateStaging(Duration.ofSeconds(3), stagedShare, nextShare))
+                .hasMillis(expectedMillis);
     }
 
     @Test

@@ -34,6 +34,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,6 +44,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Neither an estimate that is too high nor an output that is too slow decides a run. */
 class StagedResultTest {
     static final OutputDelay HIGH_ESTIMATE = new OutputDelay(Duration.ofHours(1), Duration.ZERO, Duration.ZERO, true);
+    /** The runs that have caused it have ended, since no such outputs are pending. */
+    static final OutputDelay ENDED_BURST =
+            new OutputDelay(Duration.ofHours(1), Duration.ZERO, Duration.ofHours(1), true);
 
     @TempDir
     private Path parent;
@@ -77,6 +81,13 @@ class StagedResultTest {
 
             assertThat(result.getOutcome()).isEqualTo(Outcome.EXECUTABLE);
             assertThat(result.isOptimal()).isTrue();
+        }
+    }
+
+    @Test
+    void theReserveForABurstThatHasEndedLeavesTheSearchItsTime() throws Exception {
+        try (Run run = createRun()) {
+            assertThat(run.solve(round -> {}, ENDED_BURST).isOptimal()).isTrue();
         }
     }
 
@@ -252,6 +263,32 @@ class StagedResultTest {
         }
     }
 
+    /** At the end of the search, the reserve has room for one output and its margin. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onlyARoundThatIsStagedSpendsItsMarginOnFewerMoves(boolean hasLaterRounds) throws Exception {
+        try (Run run = createRun();
+                StagingGroup group = StagingGroup.createForSingleRun()) {
+            StagingSchedule schedule = createSchedule(Duration.ofMinutes(10));
+            ResultProducer producer = new ResultProducer(run.getSetup(), schedule.estimated());
+            try (StagedFinisher finisher =
+                    new StagedFinisher(schedule, group, producer, new ResultFiles(run.getDirectory()))) {
+                stageInitialRound(run, finisher, Duration.ofMinutes(1));
+                commitRounds(run, hasLaterRounds ? Duration.ofHours(1) : Duration.ZERO);
+                clockNanos.set(MINUTES.toNanos(45));
+                AtomicReference<Duration> fallbackTime = new AtomicReference<>();
+
+                var unused = finisher.finishResult(new Stop(StopReason.CANCELLED), () -> {
+                    fallbackTime.set(producer.getFallbackTime());
+                    return producer.buildResult(
+                            run.getDirectory().getRunFile().getDefinition(), new Stop(StopReason.CANCELLED));
+                });
+
+                assertThat(fallbackTime.get()).matches(time -> time.isZero() == hasLaterRounds);
+            }
+        }
+    }
+
     /** The output of round 0 takes 12 of 60 minutes, so the regular reserve is that of a searched plan. */
     @Test
     void aLargeRunWhoseFirstRoundIsLostUsesThreeQuartersOfItsTime() throws Exception {
@@ -261,14 +298,7 @@ class StagedResultTest {
             ResultProducer producer = new ResultProducer(run.getSetup(), schedule.estimated());
             try (StagedFinisher finisher =
                     new StagedFinisher(schedule, group, producer, new ResultFiles(run.getDirectory()))) {
-                commitRounds(run, Duration.ZERO);
-                // The staging reads the log after it has started its stopwatch.
-                synchronized (run.getDirectory().getRoundLog()) {
-                    finisher.recordRounds();
-                    stagingStart.await();
-                    clockNanos.set(MINUTES.toNanos(12));
-                }
-                finisher.awaitResult();
+                stageInitialRound(run, finisher, Duration.ofMinutes(12));
 
                 TimeForecast forecast = finisher.forecastTime(1);
                 assertThat(forecast.remainingTime()).isLessThan(Duration.ofMinutes(30 - 12));
@@ -281,6 +311,17 @@ class StagedResultTest {
                 assertThat(finisher.forecastTime(1).overtime()).isEmpty();
             }
         }
+    }
+
+    private void stageInitialRound(Run run, StagedFinisher finisher, Duration stagingTime) throws Exception {
+        commitRounds(run, Duration.ZERO);
+        // The staging reads the log after it has started its stopwatch.
+        synchronized (run.getDirectory().getRoundLog()) {
+            finisher.recordRounds();
+            stagingStart.await();
+            clockNanos.set(stagingTime.toNanos());
+        }
+        finisher.awaitResult();
     }
 
     /** Returns the schedule of 60 minutes, for an estimate that exceeds them. */
