@@ -69,6 +69,9 @@ record BoundResults(
         Multiset<String> idCounts = HashMultiset.create();
         workloads.forEach(workload -> VmRow.listRows(workload, usesIds).forEach(row -> idCounts.add(row.id)));
         OptionalInt maxMoves = runResults.get(0).moves().orElseThrow().limits().maxMoves();
+        Set<String> begunClusters = Journal.readEvents(Journal.getFile(directory)).stream()
+                .map(ApplyEvent::cluster)
+                .collect(toSet());
         Optional<String> siteRefusal = Optional.empty();
         List<ApplyResult.Cluster> refusals = new ArrayList<>();
         if (SiteIndex.holdsFleet(directory)) {
@@ -78,9 +81,6 @@ record BoundResults(
             index.listRefusedClusters()
                     .forEach(cluster -> refusals.add(ApplyResult.Cluster.createRefused(
                             cluster.name(), "", "It has no plan: " + cluster.error())));
-            Set<String> begunClusters = Journal.readEvents(Journal.getFile(directory)).stream()
-                    .map(ApplyEvent::cluster)
-                    .collect(toSet());
             for (VerifiedResult result : List.copyOf(results)) {
                 Path runDirectory = requireNonNull(directoriesById.get(result.id()));
                 if (!begunClusters.contains(HostClusterExecution.getClusterName(result))
@@ -103,6 +103,12 @@ record BoundResults(
         List<VerifiedResult> executableResults = new ArrayList<>();
         for (VerifiedResult result : results) {
             Optional<String> totalRefusal = siteRefusal;
+            // A refusal would leave the journal's actions half done. The release that began them may have accepted more
+            // plans.
+            if (begunClusters.contains(HostClusterExecution.getClusterName(result))) {
+                executableResults.add(result);
+                continue;
+            }
             checkOutcome(result.result())
                     .or(() -> totalRefusal)
                     .or(() -> checkIds(result.result().plan(), usesIds, idCounts))

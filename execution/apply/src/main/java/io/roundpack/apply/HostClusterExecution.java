@@ -94,6 +94,12 @@ final class HostClusterExecution {
             throws IOException {
         this.bound = bound;
         this.context = context;
+        events.forEach(history::addEvent);
+        if (!history.resultId.orElse(bound.id()).equals(bound.id())) {
+            throw new BadInputException(
+                    "apply has begun the result " + history.resultId.get()
+                            + ", which another command has replaced. Check the hosts that apply/journal.jsonl names as disabled, and solve a new inventory.");
+        }
         plan = bound.result().plan();
         name = getClusterName(bound);
         plannedDuration = Suppliers.memoize(
@@ -102,11 +108,6 @@ final class HostClusterExecution {
         queue = createQueue(plan);
         goals = new PlanGoals(
                 plan, queue.listUndoneMoves().stream().map(PlannedMove::action).toList(), context.usesIds);
-        events.forEach(history::addEvent);
-        if (!history.resultId.orElse(bound.id()).equals(bound.id())) {
-            throw new BadInputException("apply has begun the result " + history.resultId.get()
-                    + ", which another command has replaced. Solve a new inventory.");
-        }
         history.allowEnables(context.clock.instant());
         restoreQueue(events, replanner);
         history.startedActions.values().forEach(start -> addAttempt(start, /* isInherited= */ true));

@@ -63,6 +63,21 @@ class StoredJournalTest extends NightTestBase {
     }
 
     @Test
+    void aBegunPlanContinuesAlthoughItsOutcomeIsNoLongerExecutable() throws IOException, InterruptedException {
+        extractRun("no-target.zip");
+        platform.getHost("b").labels = "licence=db";
+        platform.addHost("c");
+        platform.addHost("d").isEnabled = false;
+        platform.getVm("web").host = "a";
+        platform.addVm("archive", "b", 4).isStopped = true;
+        platform.getVm("archive").requiredLabels = "licence=db";
+        options.setMaxReplans(0);
+
+        assertThat(applyPlan().getStatus()).isEqualTo(Status.PART);
+        assertThat(platform.listHostsThatAreOff()).containsExactly("c", "d");
+    }
+
+    @Test
     void aJournalOfAKilledApplyContinues() throws IOException, InterruptedException {
         restoreNight();
         Path journal = Journal.getFile(run);
