@@ -13,6 +13,7 @@ virsh            The path of virsh, if it is not on PATH.
 A domain is pinned if a migration would leave a part of it behind: snapshots, checkpoints or a managed save image. A
 stopped domain moves only as a definition. It is therefore also pinned by a TPM, UEFI variables or a device of its host,
 and by a disk or a backing image that is neither a network disk nor in a pool of the SHARED_POOL_TYPES, such as netfs.
+Its move fails if the target lacks one of its pools, secrets, networks or bridges.
 """
 import csv
 import json
@@ -224,6 +225,25 @@ class Host:
         missing_keys = keys - set(self.run_virsh("secret-list").split()) if keys else set()
         return next((f"the secret {key!r}" for key in missing_keys), None)
 
+    def list_interfaces(self) -> set[str]:
+        """Returns the host's bridges and other interfaces, or none if its libvirt has no driver that lists them."""
+        try:
+            return {line.split()[0] for line in self.run_virsh("iface-list", "--all").splitlines()[2:] if line.strip()}
+        except DriverError:
+            return set()
+
+    def find_missing_network(self, definition: ElementTree.Element, source: "Host") -> Optional[str]:
+        """Describes a network of definition that this host lacks. libvirt checks none before the domain starts."""
+        elements = definition.findall("devices/interface/source")
+        networks = {element.attrib["network"] for element in elements if "network" in element.attrib}
+        if networks:
+            networks -= {line.strip() for line in self.run_virsh("net-list", "--name").splitlines()}
+        interfaces = {element.get("bridge") or element.get("dev") for element in elements} - {None}
+        if interfaces:
+            # libvirt does not list every bridge, such as one of Open vSwitch.
+            interfaces &= source.list_interfaces() - self.list_interfaces()
+        return next((f"the network {name!r}" for name in [*networks, *interfaces]), None)
+
     def read_inventory(self) -> tuple[list[Any], list[Domain]]:
         """Returns the row of hosts.csv and the domains."""
         try:
@@ -325,7 +345,8 @@ def migrate_domain(config: dict[str, Any], vm: str, source: Host, target: Host) 
     pin_reason = source.add_pin_reasons([domain])[0].pin_reason
     if not pin_reason and not domain.is_active:
         definition = source.read_definition(domain)
-        pin_reason = source.find_local_state(definition, target) or target.find_missing_secret(definition)
+        pin_reason = (source.find_local_state(definition, target) or target.find_missing_secret(definition)
+                      or target.find_missing_network(definition, source))
     if pin_reason:
         raise DriverError(f"Domain {vm!r} has {pin_reason}, which would not move to host {target.name!r}.")
     if domain.uuid in target.list_uuids("--with-managed-save"):

@@ -45,6 +45,10 @@ def run_command(host: Path, command: str, arguments: list[str]) -> None:
             print(f"<volume><backingStore><path>{backing_path}</path></backingStore></volume>")
         case "secret-list":
             print("ceph-key")
+        case "net-list":
+            print("default\nlab" if host.name == "kvm1" else "default")
+        case "iface-list":
+            print(" Name State\n-----\n br0 active", " br1 active" if host.name == "kvm1" else "", sep="\n")
         case "autostart":
             (host / get_option("--domain") / "autostart").touch()
         case "migrate":

@@ -65,7 +65,9 @@ final class ApiClient {
         COMPUTE("2.79"),
         PLACEMENT("1.28"),
         /** Neutron has no microversions, and ignores the header. */
-        NETWORK("2.0");
+        NETWORK("2.0"),
+        /** So does Glance. */
+        IMAGE("2.0");
 
         private final String microversion;
 
@@ -277,7 +279,9 @@ final class ApiClient {
                                         .equals(endpoint.path("region_id").asText())))
                 .map(endpoint -> endpoint.path("url")
                         .asText()
-                        .replaceFirst(service == Service.NETWORK ? "(/v2\\.0)?/*$" : "/+$", ""))
+                        .replaceFirst(
+                                service == Service.NETWORK || service == Service.IMAGE ? "(/v2(\\.0)?)?/*$" : "/+$",
+                                ""))
                 .distinct()
                 .toList();
         if (urls.size() != 1) {

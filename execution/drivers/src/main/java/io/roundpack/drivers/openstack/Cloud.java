@@ -5,11 +5,11 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * What Nova, Placement and Neutron report, without bare-metal nodes. The parts are read one after the other.
+ * What Nova, Placement, Neutron and Glance report, without bare-metal nodes. The parts are read one after the other.
  *
  * @param migrationTargets by the id of each server that is migrating; empty while Nova has not selected one
  * @param movingConsumers the ids of recent live migrations and of their servers, whose allocations may be on either host
- * @param devices by the id of a server, a description of a device of its host that neither its flavor nor its compute node shows
+ * @param devices by the id of a server, a description of a device or a feature of its host that neither its flavor nor its compute node shows
  */
 record Cloud(
         List<Compute> computes,

@@ -56,7 +56,8 @@ final class CloudReader {
         deadlineNanos = System.nanoTime() + timeout.toNanos();
     }
 
-    static Cloud readCloud(ApiClient client, Duration timeout) throws IOException, InterruptedException {
+    static Cloud readCloud(ApiClient client, ImageRules images, Duration timeout)
+            throws IOException, InterruptedException {
         ExecutorService executor = Executors.newFixedThreadPool(
                 THREAD_COUNT,
                 new ThreadFactoryBuilder()
@@ -64,7 +65,7 @@ final class CloudReader {
                         .setNameFormat("openstack-%d")
                         .build());
         try {
-            return new CloudReader(client, executor, timeout).readParts();
+            return new CloudReader(client, executor, timeout).readParts(images);
         } catch (BadInputException e) {
             throw e;
         } catch (IllegalArgumentException e) {
@@ -75,11 +76,12 @@ final class CloudReader {
     }
 
     /** The groups follow the servers, so each server has its groups. The allocations follow too, so a newer server has its own. */
-    private Cloud readParts() throws IOException, InterruptedException {
+    private Cloud readParts(ImageRules images) throws IOException, InterruptedException {
         Instant since = Instant.now().minus(RECENT_MIGRATION_AGE).truncatedTo(ChronoUnit.SECONDS);
         Future<List<JsonNode>> hypervisors = executor.submit(() -> listHypervisors(client));
         Future<JsonNode> aggregates = executor.submit(() -> client.get(Service.COMPUTE, "/os-aggregates"));
         Future<JsonNode> services = executor.submit(() -> client.get(Service.COMPUTE, ComputeService.PATH));
+        Future<Map<String, String>> imageReasons = executor.submit(images::readPinReasons);
         List<Server> servers =
                 call(() -> client.listPages(Service.COMPUTE, "/servers/detail?all_tenants=1", "servers", "id")).stream()
                         .map(Server::parseServer)
@@ -90,6 +92,8 @@ final class CloudReader {
         List<Compute> computes = readComputes(await(services), await(hypervisors), await(aggregates));
         Map<String, String> devices = readChildAllocations();
         devices.putAll(await(portDevices));
+        Map<String, String> reasonsByImage = await(imageReasons);
+        servers.forEach(server -> devices.computeIfAbsent(server.id(), unused -> reasonsByImage.get(server.imageId())));
         Set<String> movingConsumers = new HashSet<>();
         for (JsonNode migration : call(() -> client.listPages(
                 Service.COMPUTE,

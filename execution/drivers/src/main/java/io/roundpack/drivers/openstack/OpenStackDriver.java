@@ -34,6 +34,7 @@ public final class OpenStackDriver implements PlatformDriver {
     private static final int SCHEDULER_INTERVAL_COUNT = 15;
 
     private final ApiClient client;
+    private final ImageRules images;
     private final Poller poller;
     private final Optional<CommandDriver> powerDriver;
     private final String platformId;
@@ -60,6 +61,7 @@ public final class OpenStackDriver implements PlatformDriver {
             throws IOException, InterruptedException {
         this.powerDriver = powerDriver;
         client = new ApiClient(config, pollInterval.dividedBy(4), requestTimeout);
+        images = new ImageRules(client);
         poller = new Poller(pollInterval);
         // Unlike that of Nova, this address never holds a project.
         platformId = client.getEndpoint(Service.PLACEMENT);
@@ -72,7 +74,7 @@ public final class OpenStackDriver implements PlatformDriver {
 
     /** Returns the input of solve by file name: the two tables and {@link #SCHEMA_FILE_NAME}. */
     public Map<String, byte[]> exportFiles(Duration timeout) throws IOException, InterruptedException {
-        CloudTables tables = new CloudTables(CloudReader.readCloud(client, timeout));
+        CloudTables tables = new CloudTables(CloudReader.readCloud(client, images, timeout));
         return Map.of(
                 VMS_FILE_NAME, tables.formatVms(),
                 HOSTS_FILE_NAME, tables.formatHosts(),
@@ -85,7 +87,7 @@ public final class OpenStackDriver implements PlatformDriver {
         if (powerDriver.isPresent()) {
             actions.addAll(powerDriver.get().listRunningActions());
         }
-        Cloud cloud = CloudReader.readCloud(client, timeout);
+        Cloud cloud = CloudReader.readCloud(client, images, timeout);
         for (Server server : cloud.servers()) {
             String target = cloud.migrationTargets().get(server.id());
             if (target != null) {

@@ -10,6 +10,7 @@ import java.util.TreeMap;
  * One of Nova's servers.
  *
  * @param host empty if it has none, as while it is shelved
+ * @param imageId empty if it boots from a volume
  * @param taskState empty if no operation runs on it
  * @param flavorDemands by resource class
  */
@@ -17,6 +18,7 @@ record Server(
         String id,
         String name,
         String host,
+        String imageId,
         String status,
         String taskState,
         boolean isLocked,
@@ -37,6 +39,7 @@ record Server(
                 server.required("id").asText(),
                 server.required("name").asText(),
                 server.required("OS-EXT-SRV-ATTR:host").asText(""),
+                server.at("/image/id").asText(),
                 server.required("status").asText(),
                 server.required("OS-EXT-STS:task_state").asText(""),
                 server.path("locked").asBoolean(),

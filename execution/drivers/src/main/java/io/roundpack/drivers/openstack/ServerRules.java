@@ -74,7 +74,7 @@ final class ServerRules {
                 .or(() -> Optional.ofNullable(pinReasons.get(server.id())));
     }
 
-    private static boolean bindsToHost(String key, String value) {
+    static boolean bindsToHost(String key, String value) {
         return HOST_BOUND_SPEC.matcher(key).matches()
                 || (key.equals("hw:cpu_policy") && !value.equals("shared"))
                 || (key.startsWith("resources:") && !isPlanned(key.substring("resources:".length())));

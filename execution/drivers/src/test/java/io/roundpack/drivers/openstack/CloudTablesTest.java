@@ -52,7 +52,7 @@ class CloudTablesTest {
     private static Server createServer(
             String id, String host, String status, long cpuCount, Map<String, String> extraSpecs) {
         return new Server(
-                id, "vCLS-1", host, status, "", false, Map.of("VCPU", cpuCount, "MEMORY_MB", 512L), extraSpecs);
+                id, "vCLS-1", host, "", status, "", false, Map.of("VCPU", cpuCount, "MEMORY_MB", 512L), extraSpecs);
     }
 
     private Workload readWorkload(List<Compute> computes, List<Server> servers, List<ServerGroup> groups)

@@ -22,7 +22,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** Keystone, Nova, Placement and Neutron on a loopback port, with two hosts and pages of two servers. */
+/** Keystone, Nova, Placement, Neutron and Glance on a loopback port, with two hosts and pages of two servers. */
 final class MockCloud implements AutoCloseable {
     static final String PASSWORD = "0123";
 
@@ -49,6 +49,7 @@ final class MockCloud implements AutoCloseable {
     final AtomicInteger stalledResponseCount = new AtomicInteger();
 
     final List<Map<String, Object>> ports = new CopyOnWriteArrayList<>();
+    final List<Map<String, Object>> images = new CopyOnWriteArrayList<>();
     final List<Map<String, Object>> aggregates = new CopyOnWriteArrayList<>();
 
     private final HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -72,11 +73,18 @@ final class MockCloud implements AutoCloseable {
         }
         for (int index = 0; index < serverCount; index++) {
             ObjectNode vm = MAPPER.valueToTree(Map.of(
-                    "id", "vm" + index,
-                    "name", "web",
-                    "status", "ACTIVE",
-                    "OS-EXT-SRV-ATTR:host", "a",
-                    "flavor", Map.of("vcpus", 1, "ram", 512, "disk", 0, "extra_specs", Map.of())));
+                    "id",
+                    "vm" + index,
+                    "name",
+                    "web",
+                    "status",
+                    "ACTIVE",
+                    "image",
+                    Map.of("id", "image" + index),
+                    "OS-EXT-SRV-ATTR:host",
+                    "a",
+                    "flavor",
+                    Map.of("vcpus", 1, "ram", 512, "disk", 0, "extra_specs", Map.of())));
             servers.put("vm" + index, vm.putNull("OS-EXT-STS:task_state"));
         }
         server.createContext("/", this::handleExchange);
@@ -189,6 +197,7 @@ final class MockCloud implements AutoCloseable {
                                                         "one",
                                                         "url",
                                                         getUrl() + "/v2.0"))),
+                                        Map.of("type", "image", "endpoints", endpoints),
                                         Map.of("type", "placement", "endpoints", endpoints)))));
     }
 
@@ -215,6 +224,16 @@ final class MockCloud implements AutoCloseable {
                         ? new Response(409, Map.of())
                         : createResponse("service", getEntry(services, id).setAll((ObjectNode) body));
             case "GET /os-aggregates" -> createResponse("aggregates", aggregates);
+            case "GET /v2/images" -> {
+                List<Map<String, Object>> page = images.stream()
+                        .filter(image -> String.valueOf(image.getOrDefault("os_hidden", false))
+                                .equals(query.get("os_hidden")))
+                        .filter(image ->
+                                String.valueOf(image.get("id")).compareTo(query.getOrDefault("marker", "")) > 0)
+                        .limit(1)
+                        .toList();
+                yield new Response(200, page.isEmpty() ? Map.of("images", page) : Map.of("images", page, "next", ""));
+            }
             case "GET /v2.0/ports" -> listPorts(query.getOrDefault("marker", ""));
             case "GET /resource_providers" ->
                 createResponse("resource_providers", List.of(Map.of("uuid", "bridge", "parent_provider_uuid", "a")));

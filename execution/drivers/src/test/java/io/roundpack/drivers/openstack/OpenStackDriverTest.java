@@ -106,6 +106,33 @@ class OpenStackDriverTest {
     }
 
     @Test
+    void serverWhoseImageBindsItToItsHostIsPinned() throws Exception {
+        cloud.images.add(Map.of("id", "image0", "hw_cpu_policy", "shared", "hw_disk_bus", "scsi"));
+        cloud.images.add(Map.of("id", "image1", "hw_mem_page_size", "large"));
+        cloud.images.add(Map.of("id", "image2", "hw_tpm_version", "2.0", "os_hidden", true));
+
+        assertThat(readTable(createDriver(), "vms.csv"))
+                .filteredOn(row -> row.contains(",true,"))
+                .extracting(row -> row.replaceFirst(",.*,", ": "))
+                .containsExactly("vm1: image property hw_mem_page_size", "vm2: image property hw_tpm_version");
+    }
+
+    @Test
+    void aPowerOffCountsAsUnsentUntilItsProgramRuns() throws Exception {
+        OpenStackDriver driver = createDriverWithProgram();
+        Path failureFile = Files.writeString(directory.resolve("failure"), "Not sent");
+        HostChange powerOff = new HostChange(HostChange.Kind.POWER_OFF, "b");
+
+        assertThatThrownBy(() -> driver.performRecordedAction(powerOff, TIMEOUT, failureFile))
+                .hasMessageContaining("enabled");
+        assertThat(failureFile).exists();
+        driver.performAction(new HostChange(HostChange.Kind.DISABLE, "b"), TIMEOUT);
+        driver.performRecordedAction(powerOff, TIMEOUT, failureFile);
+
+        assertThat(failureFile).doesNotExist();
+    }
+
+    @Test
     void serverRequiresTheNetworkSegmentOfItsHost() throws Exception {
         cloud.aggregates.add(Map.of("name", "Neutron segment id 1", "hosts", List.of("a"), "metadata", Map.of()));
         cloud.aggregates.add(Map.of("name", "Neutron segment id 2", "hosts", List.of("b"), "metadata", Map.of()));

@@ -99,6 +99,16 @@ class LibvirtExampleTest extends CommandTestBase {
     }
 
     @ParameterizedTest
+    @CsvSource({"network, default, 0", "network, lab, 1", "bridge, br0, 0", "bridge, br1, 1", "bridge, unlisted, 0"})
+    void stoppedDomainMovesOnlyToAHostWithItsNetworks(String kind, String name, int expectedStatus) throws IOException {
+        createDomain(null, "<devices><interface><source " + kind + "='" + name + "'/></interface></devices>");
+
+        startDriver("migrate", "db", "kvm1", "kvm2").expectExit(expectedStatus);
+        assertThat(harness.resolvePath(expectedStatus == 0 ? "kvm2/db" : "kvm1/db"))
+                .exists();
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"autostart", "active autostart"})
     void movedDomainKeepsItsAutostart(String flags) throws IOException {
         createDomain(flags, SHARED_DISK);

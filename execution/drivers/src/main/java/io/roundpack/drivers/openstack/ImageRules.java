@@ -1,0 +1,50 @@
+package io.roundpack.drivers.openstack;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.roundpack.drivers.openstack.ApiClient.Service;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The images whose properties bind a server to its host. Glance is read once, so that its outage does not stop a running apply. */
+final class ImageRules {
+    private static final String PROPERTY_PREFIX = "hw_";
+
+    private final ApiClient client;
+    private @Nullable Map<String, String> pinReasons;
+
+    ImageRules(ApiClient client) {
+        this.client = client;
+    }
+
+    /** Returns the reasons by the id of the image. */
+    synchronized Map<String, String> readPinReasons() throws IOException, InterruptedException {
+        if (pinReasons == null) {
+            Map<String, String> reasons = new HashMap<>();
+            if (client.hasService(Service.IMAGE)) {
+                for (boolean isHidden : List.of(false, true)) {
+                    String path = "/v2/images?visibility=all&os_hidden=" + isHidden;
+                    client.listPages(Service.IMAGE, path, "images", "id", page -> page.has("next"))
+                            .forEach(image -> addPinReason(image, reasons));
+                }
+            }
+            pinReasons = reasons;
+        }
+        return pinReasons;
+    }
+
+    /** The property hw_X has the meaning of the extra spec hw:X. */
+    private static void addPinReason(JsonNode image, Map<String, String> reasons) {
+        image.properties().stream()
+                .filter(property -> property.getKey().startsWith(PROPERTY_PREFIX)
+                        && ServerRules.bindsToHost(
+                                "hw:" + property.getKey().substring(PROPERTY_PREFIX.length()),
+                                property.getValue().asText()))
+                .map(Map.Entry::getKey)
+                .sorted()
+                .findFirst()
+                .ifPresent(key -> reasons.put(image.required("id").asText(), "image property " + key));
+    }
+}
