@@ -54,7 +54,7 @@ public final class Application implements Closeable {
             var unused = OutputDirectory.readRunFile(runDirectory);
         }
         if (!isDryRun) {
-            acquireLocks(runDirectories, driver, options.lockDirectory);
+            acquireLocks(runDirectories, driver, options);
         }
         results = BoundResults.readResults(directory);
         clusterDirectories = SiteIndex.holdsFleet(directory) ? results.directoriesById() : Map.of();
@@ -109,7 +109,8 @@ public final class Application implements Closeable {
         }
     }
 
-    private void acquireLocks(List<Path> runDirectories, PlatformDriver driver, Path lockDirectory) throws IOException {
+    private void acquireLocks(List<Path> runDirectories, PlatformDriver driver, ApplyOptions options)
+            throws IOException {
         if (SiteIndex.holdsFleet(directory)) {
             locks.add(resources.register(DirectoryLock.acquireLock(directory)));
         }
@@ -120,14 +121,20 @@ public final class Application implements Closeable {
             AtomicFiles.createDirectories(stateDirectory);
             locks.add(resources.register(DirectoryLock.acquireLock(stateDirectory)));
         }
-        Path platformDirectory = lockDirectory.resolve(
+        Path platformDirectory = options.lockDirectory.resolve(
                 Hashing.sha256().hashString(driver.getPlatformId(), UTF_8).toString());
         AtomicFiles.createDirectories(platformDirectory);
         try {
             locks.add(resources.register(DirectoryLock.acquireLock(platformDirectory)));
         } catch (DirectoryBusyException e) {
-            throw new DirectoryBusyException("Another apply is acting on the platform " + driver.getPlatformId() + ".");
+            throw createBusyException(driver);
         }
+        resources.register(MachineLock.tryLock(options.machineLockFile, driver.getPlatformId())
+                .orElseThrow(() -> createBusyException(driver)));
+    }
+
+    private static DirectoryBusyException createBusyException(PlatformDriver driver) {
+        return new DirectoryBusyException("Another apply is acting on the platform " + driver.getPlatformId() + ".");
     }
 
     /**

@@ -26,6 +26,9 @@ public final class ApplyOptions {
     int maxActiveClusterCount = 128;
 
     Path lockDirectory = HomeDirectory.getPath().resolve("platforms");
+    /** Unlike /tmp and /run/lock, a service of systemd with PrivateTmp and ProtectSystem shares that directory and can write to it. */
+    Path machineLockFile = Path.of("/dev/shm/roundpack-platforms.lock");
+
     Consumer<SolveOptions> replanOverride = options -> {};
     Supplier<Scheduler> schedulerFactory = () -> new ThreadScheduler(InstantSource.system());
     private Optional<Duration> actionTimeout = Optional.empty();
@@ -74,7 +77,7 @@ public final class ApplyOptions {
         return this;
     }
 
-    /** Sets the directory of the platforms' locks, by default in ROUNDPACK_HOME. All processes that act on one platform must share it. */
+    /** Sets the directory of the platforms' locks, by default in ROUNDPACK_HOME. All machines that act on one platform must share it. */
     @CanIgnoreReturnValue
     public ApplyOptions setLockDirectory(Path directory) {
         lockDirectory = directory;

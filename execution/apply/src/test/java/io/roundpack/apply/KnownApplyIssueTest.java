@@ -2,12 +2,14 @@ package io.roundpack.apply;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.roundpack.api.SolveOptions;
 import io.roundpack.apply.SimulatedPlatform.Fate;
 import io.roundpack.drivers.Action;
 import io.roundpack.drivers.Action.HostChange;
 import io.roundpack.drivers.Action.Migration;
+import io.roundpack.drivers.command.CommandDriver;
 import io.roundpack.model.Outcome;
 import io.roundpack.model.ScheduleLimits;
 import io.roundpack.output.DirectoryBusyException;
@@ -116,9 +118,12 @@ class KnownApplyIssueTest extends NightTestBase {
     }
 
     @Test
-    void theJournalStoresNoCredentialThatAProgramPrints() throws IOException, InterruptedException {
+    void theJournalStoresNoUnmarkedCredentialThatAProgramPrints() throws IOException, InterruptedException {
         solveNight();
-        platform.failureMessage = "The program exited with status 1. Its output: login failed for password=hunter2";
+        // ls fails, and prints its arguments.
+        platform.failureMessage = String.valueOf(catchThrowable(() -> new CommandDriver(Path.of("/bin/ls"))
+                        .performAction(new HostChange(HostChange.Kind.DISABLE, "hunter2"), Duration.ofMinutes(5)))
+                .getMessage());
         injectFault(WEB_MOVE, Fate.FAIL, 0);
         options.setMaxReplans(0);
 
@@ -128,7 +133,7 @@ class KnownApplyIssueTest extends NightTestBase {
     }
 
     @Test
-    void twoCopiesWithDifferentHomesExcludeEachOther() throws IOException, InterruptedException {
+    void twoMachinesWithDifferentHomesExcludeEachOther() throws IOException, InterruptedException {
         solveNight();
         Path otherDirectory = Files.createDirectory(directory.resolve("other"));
         assertThat(Nights.solveNight(platform, otherDirectory, Nights.INPUT, new SolveOptions()))

@@ -51,8 +51,9 @@ final class Nights {
     }
 
     static ApplyOptions createOptions(Path directory) {
-        return new ApplyOptions()
-                .setLockDirectory(directory.resolve("locks"))
+        ApplyOptions options = new ApplyOptions();
+        options.machineLockFile = directory.resolve("machine.lock");
+        return options.setLockDirectory(directory.resolve("locks"))
                 .setPollInterval(Duration.ofMillis(1))
                 .setReplanOverride(Nights::limitSearch);
     }

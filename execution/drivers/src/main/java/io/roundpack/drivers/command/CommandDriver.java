@@ -28,7 +28,10 @@ import org.apache.commons.csv.CSVRecord;
 public final class CommandDriver implements PlatformDriver {
     private static final String RUNNING_FILE_NAME = "running-migrations.csv";
     private static final List<String> RUNNING_HEADER = List.of("vm", "from_host", "to_host");
-    private static final int MAX_OUTPUT_BYTES = 1000;
+    private static final int MAX_OUTPUT_LENGTH = 1000;
+
+    /** More is read than kept, so that no kept credential has lost the key before it. */
+    private static final int MAX_READ_BYTES = 16 * MAX_OUTPUT_LENGTH;
 
     private final SupervisedProgram program;
     private volatile boolean listsAllMigrations;
@@ -149,12 +152,13 @@ public final class CommandDriver implements PlatformDriver {
 
     private static String readTail(RandomAccessFile output) throws IOException {
         long length = output.length();
-        byte[] bytes = new byte[(int) Math.min(length, MAX_OUTPUT_BYTES)];
+        byte[] bytes = new byte[(int) Math.min(length, MAX_READ_BYTES)];
         output.seek(length - bytes.length);
         output.readFully(bytes);
         String text = CharMatcher.javaIsoControl()
                 .or(CharMatcher.whitespace())
-                .trimAndCollapseFrom(new String(bytes, UTF_8), ' ');
-        return text.isEmpty() ? "" : " Its output: " + text;
+                .trimAndCollapseFrom(Credentials.redactText(new String(bytes, UTF_8), System.getenv()), ' ');
+        int excessCount = Math.max(0, text.codePointCount(0, text.length()) - MAX_OUTPUT_LENGTH);
+        return text.isEmpty() ? "" : " Its output: " + text.substring(text.offsetByCodePoints(0, excessCount));
     }
 }

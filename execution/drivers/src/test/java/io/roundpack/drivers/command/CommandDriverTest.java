@@ -140,6 +140,14 @@ class CommandDriverTest {
     }
 
     @Test
+    void aCredentialWhoseKeyIsCutFromTheOutputIsReplaced() {
+        assertThatThrownBy(() -> createDriver("printf 'password=hunter2 %0990d' 0; exit 1")
+                        .performAction(DISABLE, TIMEOUT))
+                .hasMessageNotContaining("hunter2")
+                .hasMessageContaining("*** 000");
+    }
+
+    @Test
     void aProgramThatCannotRunIsBadInput() {
         assertThatThrownBy(() -> new CommandDriver(directory.resolve("absent"))).isInstanceOf(BadInputException.class);
     }

@@ -15,14 +15,25 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ApplyCommandTest extends CommandTestBase {
-    /** A file holds the state of each VM and host. A migration lasts until the file "release" exists. */
+    /**
+     * A file holds the state of each VM and host. A migration lasts until the file "release" exists. So does an action with a file
+     * ACTION.fault, which then runs that file and fails.
+     */
     private static final String DRIVER = """
             #!/bin/sh
             set -e
             cd "$(dirname "$0")"
             [ "$1" = inventory ] || echo "$*" >>calls
+            if [ -e "$1.fault" ]; then
+                mv "$1.fault" failing
+                until [ -e release ]; do sleep 0.05; done
+                . ./failing
+                exit 1
+            fi
             case $1 in
             inventory)
                 printf 'name,cpu,current_host,pinned\\nbase,4,a,true\\nweb,2,%s,\\ndb,1,%s,\\n' "$(cat web)" "$(cat db)" >"$2/vms.csv"
@@ -61,7 +72,8 @@ class ApplyCommandTest extends CommandTestBase {
     private RoundpackProcess startApply() {
         List<String> launcher = new ArrayList<>(List.of("setsid"));
         launcher.addAll(JavaCommand.createCommand(Main.class, List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1")));
-        return harness.startProcess(launcher, "apply", output, "--driver=command", "--command", driver);
+        return harness.startProcess(
+                launcher, "apply", output, "--driver=command", "--command", driver, "--max-replans=0");
     }
 
     private List<String> readLines(String name) throws IOException {
@@ -102,6 +114,45 @@ class ApplyCommandTest extends CommandTestBase {
         assertThat(second.expectExit(0).readStdout()).contains("Moves: 2 (planned: 2, failed attempts: 0");
         assertEachActionRanOnce();
         harness.runCommand("verify", output);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            migrate   | true                          | 3 | Not done: migrate
+            migrate   | echo a >$2.new; mv $2.new $2 | 3 | Check the VM of: migrate
+            power-off | true                          | 0 | Failed: power-off
+            """)
+    void theNextApplyLearnsOfAFailureAfterAKill(String action, String effect, int expectedStatus, String expectedText)
+            throws IOException {
+        if (action.equals("power-off")) {
+            Files.writeString(harness.resolvePath("web"), "a");
+            Files.writeString(harness.resolvePath("db"), "a");
+        }
+        Files.writeString(harness.resolvePath(action + ".fault"), effect);
+        RoundpackProcess first = startApply();
+        waitUntil("the failing action", () -> Files.exists(harness.resolvePath("failing")));
+        first.kill();
+        releaseMigrations();
+
+        RoundpackProcess second = startApply().expectExit(expectedStatus);
+
+        assertThat(second.readStdout() + second.readStderr())
+                .contains(expectedText, "The program exited with status 1.")
+                .doesNotContain("unknown");
+    }
+
+    @Test
+    void theOutputDirectoryStoresNoPasswordThatAProgramPrints() throws IOException {
+        Files.writeString(harness.resolvePath("migrate.fault"), "echo login failed for password=hunter2");
+        releaseMigrations();
+
+        startApply().expectExit(3);
+
+        assertThat(output.directory().resolve("apply/journal.jsonl"))
+                .content()
+                .contains("login failed for password=***");
+        harness.startProcess(List.of("grep", "-r", "hunter2", output.directory().toString()))
+                .expectExit(1);
     }
 
     @Test
