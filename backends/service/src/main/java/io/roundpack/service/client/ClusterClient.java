@@ -158,21 +158,24 @@ public final class ClusterClient implements AutoCloseable {
                 Ints.saturatedCast(compressed.countBytes()),
                 runDeadline,
                 timeout,
-                deadline -> callWithDeadline(
+                deadline -> connection.callWhileLeaderIsReachable(
                         deadline,
-                        runDeadline,
-                        latestDeadline -> stub -> SubmissionSender.sendSubmission(
-                                stub,
-                                SubmitRunRequest.newBuilder()
-                                        .setClientCodeVersion(codeVersion)
-                                        .setDefinition(compressed.head())
-                                        .setRemainingMillis(runDeadline.timeRemaining(MILLISECONDS))
-                                        .setLatestDeadline(latestDeadline)
-                                        .setMaxRound(limits.getMaxRound())
-                                        .setMaxWorkerSeconds(limits.getMaxWorkerSeconds())
-                                        .addAllResumeIds(limits.getResumeIdsList())
-                                        .build(),
-                                compressed.parts())));
+                        UploadLimiter.extendDeadline(deadline, compressed.countBytes(), runDeadline),
+                        timeout,
+                        addLatestDeadline(
+                                runDeadline,
+                                latestDeadline -> stub -> SubmissionSender.sendSubmission(
+                                        stub,
+                                        SubmitRunRequest.newBuilder()
+                                                .setClientCodeVersion(codeVersion)
+                                                .setDefinition(compressed.head())
+                                                .setRemainingMillis(runDeadline.timeRemaining(MILLISECONDS))
+                                                .setLatestDeadline(latestDeadline)
+                                                .setMaxRound(limits.getMaxRound())
+                                                .setMaxWorkerSeconds(limits.getMaxWorkerSeconds())
+                                                .addAllResumeIds(limits.getResumeIdsList())
+                                                .build(),
+                                        compressed.parts()))));
     }
 
     /** Resumes the run from its present state. Keeps its deadline if {@code newDeadline} is null. */
@@ -199,13 +202,12 @@ public final class ClusterClient implements AutoCloseable {
         if (newDeadline == null) {
             callLeader(stub -> stub.resumeRun(request));
         } else {
-            callWithDeadline(
-                    createDeadline(),
+            callLeader(addLatestDeadline(
                     newDeadline,
                     latestDeadline -> stub -> stub.resumeRun(request.toBuilder()
                             .setRemainingMillis(newDeadline.timeRemaining(MILLISECONDS))
                             .setLatestDeadline(latestDeadline)
-                            .build()));
+                            .build())));
         }
     }
 
@@ -367,10 +369,9 @@ public final class ClusterClient implements AutoCloseable {
     }
 
     /** Reads the leader's clock before each attempt, and passes {@code call} an upper bound of {@code runDeadline} in it. */
-    private <T> void callWithDeadline(
-            Deadline deadline, Deadline runDeadline, Function<LeaderTime, LeaderConnection.Call<T>> call)
-            throws IOException {
-        callLeader(deadline, stub -> {
+    private static <T> LeaderConnection.Call<T> addLatestDeadline(
+            Deadline runDeadline, Function<LeaderTime, LeaderConnection.Call<T>> call) {
+        return stub -> {
             long remainingMillis = runDeadline.timeRemaining(MILLISECONDS);
             return Futures.transformAsync(
                     stub.getLeaderStatus(Empty.getDefaultInstance()),
@@ -379,7 +380,7 @@ public final class ClusterClient implements AutoCloseable {
                                     .build())
                             .apply(stub),
                     Context.current().fixedContextExecutor(Runnable::run));
-        });
+        };
     }
 
     @CanIgnoreReturnValue

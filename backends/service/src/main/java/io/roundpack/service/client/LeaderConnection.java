@@ -79,6 +79,24 @@ final class LeaderConnection implements AutoCloseable {
         return response;
     }
 
+    /**
+     * For a call that a slow link may delay until {@code maxDeadline}. After {@code deadline} it fails once the leader has not been
+     * reachable for {@code timeout}.
+     */
+    void callWhileLeaderIsReachable(Deadline deadline, Deadline maxDeadline, Duration timeout, Call<?> call)
+            throws IOException {
+        ListenableFuture<?> response = startCall(maxDeadline, call);
+        Deadline end = deadline;
+        while (!awaitCompletion(response, MIN_TIMEOUT)) {
+            if (monitor.isLeaderReachable()) {
+                end = Comparators.max(end, Deadline.after(timeout.toNanos(), NANOSECONDS));
+            } else if (end.isExpired() && response.cancel(false)) {
+                throw describeFailure(monitor.getLastFailure());
+            }
+        }
+        var unused = awaitResponse(response);
+    }
+
     /** @throws ClusterUnreachableException if the call has reached its deadline */
     <T> T awaitResponse(Future<T> response) throws IOException {
         try {

@@ -1,5 +1,6 @@
 package io.roundpack.service.client;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.collect.Comparators;
@@ -17,6 +18,9 @@ import java.util.function.BooleanSupplier;
 final class UploadLimiter {
     /** A link of 2 Mbit/s carries this within the default timeout. */
     static final int MAX_BYTES = 4 << 20;
+
+    /** 0.13 Mbit/s. Below that, a probe that waits behind the upload takes longer than its timeout. */
+    private static final int MIN_BYTES_PER_MILLISECOND = 16;
 
     private final BooleanSupplier isLeaderReachable;
     private final DeadlineSemaphore freeBytes = new DeadlineSemaphore(MAX_BYTES);
@@ -49,6 +53,14 @@ final class UploadLimiter {
         } finally {
             freeBytes.release(chargedByteCount);
         }
+    }
+
+    /** An upload that times out starts again from its first byte, so it gets the time that the slowest link takes. */
+    static Deadline extendDeadline(Deadline deadline, long byteCount, Deadline runDeadline) {
+        return Comparators.max(
+                deadline,
+                deadline.offset(byteCount / MIN_BYTES_PER_MILLISECOND, MILLISECONDS)
+                        .minimum(runDeadline));
     }
 
     private void acquireBytes(int byteCount, Deadline runDeadline, Deadline startTime, Duration timeout)
