@@ -10,6 +10,16 @@ So either no master can be replaced during an exclusion, or B must wait for A. T
 
 If B has an image of its block device from before the replacement, it cannot even tell that it has to wait. That is two old disks at once. It is caught only if A answers.
 
+A model later tried again to fix the two cases that remain. In each, the masters that form the second majority have exactly the disks, options and messages of a history in which they must start:
+
+| Known issue | The history that it equals | A fix would give up |
+|---|---|---|
+| B starts from an image beside the replaced C, and A is unreachable | B and C lose power during A's exclusion, at the time of the image | Every restart during an exclusion, which is its purpose |
+| `--trust-disk` on B replaces A and C. Both return, and B is empty and has their `--cluster` | B loses its disk while all three are stopped, and nothing was replaced | The recovery from one lost disk |
+
+The replacement wrote only to B's disk, which has lost it, and to the new masters, whose addresses the others do not know. Refusing to replace two masters moves the problem, since `cluster restore` leaves the same two directories.
+Only the new masters could tell them, by calling every former address for ever. A partition defeats that, the returned masters can elect a leader before the call, and a former address may belong to anything by then. It was not built.
+
 ## Options
 
 | Option | Verdict |
@@ -31,7 +41,16 @@ A record counts only against an older log. Otherwise an old disk would accuse ev
 ## One address for two processes
 
 After a change in the DNS, the replaced master gets no calls, but its own still arrive. As a leader it keeps the successor from catching up, while that one can already vote. The ids tell the two apart: each master works only with the directory that last answered its probe.
-Two gaps remain, both found by reading. A name can lead back to the replaced master. And a request that was admitted just before the switch can take effect just after it.
+One gap remains, found by reading: a request that was admitted just before the switch can take effect just after it.
+
+A name can also [lead back](bugs/name-leads-back-to-replaced-master.md) to the replaced master. These options were examined by reading, and only the last was built:
+
+| Option | Verdict |
+|---|---|
+| The replaced master recovers again when a probe reply names its successor | Misses one that was paused or cut off all that time |
+| It does so only for a caller with a newer log, as in the rule for superseded directories | The lagging master, with which it would lose a commit, has no newer log |
+| A master ignores the ids of its predecessors | Wrong at the second switch, when each is the other's predecessor |
+| **It recovers again whenever a confirmed directory has last reached another one** | Chosen. An outdated record costs one reload. Copies send none, or five masters would not survive a lost master beside an old copy |
 
 ## Cost
 

@@ -34,6 +34,7 @@ import io.roundpack.store.replicated.proto.ReadHistoryRequest;
 import io.roundpack.store.replicated.proto.ReplicationGrpc;
 import io.roundpack.store.replicated.proto.RevocationList;
 import io.roundpack.store.replicated.raft.RaftNode;
+import io.roundpack.store.replicated.raft.RaftSettings;
 import io.roundpack.store.replicated.raft.RaftSupervisor;
 import io.roundpack.store.replicated.recovery.ClusterIdentity;
 import java.io.IOException;
@@ -95,6 +96,9 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
             boolean contradictsCaller =
                     node.isPresent() && node.get().getTermHistory().contradictsRecords(request.getRecentTermsList());
             members.observePeerList(request.getMemberList(), contradictsCaller);
+            if (node.isPresent() && !contradictsCaller) {
+                revokeReplacedBounds(node.get(), request.getCaller());
+            }
             MemberView view = members.get();
             ProbeReply.Builder reply = ProbeReply.newBuilder()
                     .setMasterIndex(view.ownIndex())
@@ -235,6 +239,42 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
                         .build());
     }
 
+    /**
+     * Another process at this master's address may have acknowledged entries and cast votes as this member. The caller works
+     * with this process once it has the reply, so from then on the log must count as an old disk.
+     */
+    private void revokeReplacedBounds(RaftNode node, ProbeRequest.Caller caller) {
+        if (namesOtherReceiver(caller.getMemberAddressesList())
+                && caller.getReceiverIndex() == node.getMasterIndex()
+                && !identity.namesOtherCluster(caller.getClusterId())
+                && findSenderConflict(caller.getIndex(), caller.getMemberAddressesList())
+                        .isEmpty()
+                && node.getGuard().findTermBound().isPresent()) {
+            LOGGER.warn(
+                    "Recovering again, since {} has last reached another data directory at {}",
+                    RaftSettings.getPeerId(caller.getIndex()),
+                    options.address());
+            members.restartRecovery(node.getGeneration());
+            var unused = node.getGuard().revokeBounds();
+        }
+    }
+
+    private boolean namesOtherReceiver(List<MemberAddress> senderAddresses) {
+        return MemberAddresses.namesOtherDirectory(
+                senderAddresses, members.get().ownIndex(), identity.getBinding().listDirectoryIds());
+    }
+
+    private Optional<String> findSenderConflict(int senderIndex, List<MemberAddress> senderAddresses) {
+        List<MemberAddress> ownAddresses = members.listMemberAddresses();
+        return MemberAddresses.findConflict(ownAddresses, senderAddresses)
+                .or(() -> MemberAddresses.namesOtherDirectory(
+                                ownAddresses,
+                                senderIndex,
+                                MemberAddresses.listDirectoryIds(senderAddresses, senderIndex))
+                        ? Optional.of("another data directory has last answered at its address")
+                        : Optional.empty());
+    }
+
     private RaftNode getNode() throws IOException {
         return supervisor
                 .findNode()
@@ -245,19 +285,15 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
     private void sendRaftReply(RaftMessage message, StreamObserver<RaftMessage> observer, RaftHandler handler) {
         sendReply(observer, () -> {
             identity.checkSender(message.getClusterId());
-            List<MemberAddress> ownAddresses = members.listMemberAddresses();
-            Optional<String> conflict = MemberAddresses.findConflict(ownAddresses, message.getMemberAddressesList());
+            Optional<String> conflict = findSenderConflict(
+                    message.hasSenderIndex() ? message.getSenderIndex() : MemberView.NO_INDEX,
+                    message.getMemberAddressesList());
             if (conflict.isPresent()) {
                 throw new IOException("The sender is refused, since " + conflict.get());
             }
-            if (message.hasSenderIndex()
-                    && MemberAddresses.namesOtherDirectory(
-                            ownAddresses,
-                            message.getSenderIndex(),
-                            MemberAddresses.listDirectoryIds(
-                                    message.getMemberAddressesList(), message.getSenderIndex()))) {
+            if (namesOtherReceiver(message.getMemberAddressesList())) {
                 throw new IOException(
-                        "The sender is refused, since another data directory has last answered at its address");
+                        "The sender has last reached another data directory at the address of this master");
             }
             if (members.get().isAlone()) {
                 // It has an old disk, and may hold commits of its own. A probe brings the later list.

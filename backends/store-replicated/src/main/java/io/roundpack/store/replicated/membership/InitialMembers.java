@@ -68,7 +68,7 @@ public final class InitialMembers {
     }
 
     /**
-     * Returns the list that a master without a cluster takes from a peer; empty if it takes none. The peer may be a replaced master,
+     * Returns the list that a master without a cluster, or without a list, takes from a peer; empty if it takes none. The peer may be a replaced master,
      * so {@code --cluster} gives the addresses as it does for a stored list.
      */
     static Optional<MemberList> findAdoptedList(ReplicaOptions options, MemberList peerList) {

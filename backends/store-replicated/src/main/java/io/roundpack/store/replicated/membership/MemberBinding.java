@@ -129,7 +129,7 @@ public final class MemberBinding {
     }
 
     /** Returns the id of this directory, and then those of which it is a copy. */
-    List<String> listDirectoryIds() {
+    public List<String> listDirectoryIds() {
         StoredMember current = member;
         return Stream.of(fileIdentity, current.getFileIdentity(), current.getPreviousFileIdentity())
                 .filter(id -> !id.isEmpty())

@@ -90,11 +90,19 @@ public final class Members implements Supplier<MemberView>, AutoCloseable {
                 if (shouldAdoptPeerList(record, hasOtherHistory)) {
                     MemberList list = new MemberList(record);
                     (identity.getClusterId().isEmpty()
+                                            || view.list().getMembers().isEmpty()
                                     ? InitialMembers.findAdoptedList(options, list)
                                     : Optional.of(list))
                             .ifPresent(adoptedList -> setList(adoptedList, /* isFromPeer= */ true));
                 }
             }
+        }
+    }
+
+    /** Makes this master load its log again and take new bounds, unless it has done so since {@code generation}. */
+    public synchronized void restartRecovery(long generation) {
+        if (view.generation() == generation) {
+            view = new MemberView(view.list(), view.ownIndex(), view.peers(), view.learners(), generation + 1);
         }
     }
 

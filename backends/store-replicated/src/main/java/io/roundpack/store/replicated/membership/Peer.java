@@ -463,6 +463,13 @@ public final class Peer implements AutoCloseable {
         ProbeRequest.Builder request =
                 ProbeRequest.newBuilder().addAllRecentTerms(ownHistory.get().listRecentRecords());
         members.findChangedList().ifPresent(request::setMemberList);
+        if (!identity.getBinding().isUnconfirmed()) {
+            request.getCallerBuilder()
+                    .setIndex(members.get().ownIndex())
+                    .setReceiverIndex(masterIndex)
+                    .setClusterId(identity.getClusterId())
+                    .addAllMemberAddresses(members.listMemberAddresses());
+        }
         return request.build();
     }
 

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import io.roundpack.store.replicated.ReplicaCluster;
 import io.roundpack.store.replicated.ReplicaFixture;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
+import io.roundpack.store.replicated.ReplicaStatus.Role;
 import io.roundpack.store.replicated.proto.StoredMember;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,8 +27,9 @@ class ReturnedMasterTest extends ReplicaFixture {
     private static final String SUPERSEDED_PROBLEM = "those of replaced masters";
 
     /** After a change of the members, the returned master 3 sends its list with each probe. */
-    @Test
-    void emptyMasterKeepsTheAddressesOfItsClusterOption() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void masterWithoutAListKeepsTheAddressesOfItsClusterOption(boolean hasEmptyDisk) throws IOException {
         startClusterWithSpares(3);
         startWithList(List.of(3), 0, 1, 2);
         cluster.addMasters(3);
@@ -39,7 +41,11 @@ class ReturnedMasterTest extends ReplicaFixture {
         excludeMaster0(3);
         replaceMasters(0, 1, 4);
         cluster.stopAll();
-        deleteDirectory(cluster.getDirectory(1));
+        if (hasEmptyDisk) {
+            deleteDirectory(cluster.getDirectory(1));
+        } else {
+            Damage.FLIPPED_BYTE.applyTo(listFiles(1, MemberBinding.MEMBER_FILE));
+        }
 
         startWithList(List.of(3), 0, 1, 3);
         startWithList(List.of(1), 0, 1, 4);
@@ -195,6 +201,42 @@ class ReturnedMasterTest extends ReplicaFixture {
         cluster.resolveAddress((leaderIndex + 2) % 3, replacedIndex, 3);
         ReplicaCluster.waitUntil(() -> cluster.getStatus(3).problem().isEmpty());
         commitRounds(1);
+        assertNoCommitIsLost();
+    }
+
+    /** Only the leader and the successor have the last commit. The replaced master has noticed nothing. */
+    @Test
+    void runningMasterWhoseNameLeadsBackToItCountsAsAnOldDisk() throws IOException {
+        startClusterWithSpares(3);
+        int replacedIndex = (cluster.waitForLeader() + 1) % 3;
+        List<Integer> otherIndexes = List.of((replacedIndex + 1) % 3, (replacedIndex + 2) % 3);
+        otherIndexes.forEach(this::waitForConfirmedDirectory);
+        cluster.shareAddress(3, replacedIndex);
+        cluster.startMaster(3, StartMode.JOIN);
+        for (int index : otherIndexes) {
+            cluster.cutCalls(replacedIndex, index);
+            cluster.resolveAddress(index, replacedIndex, 3);
+        }
+        cluster.waitForStatuses(() -> Stream.concat(Stream.of(3), otherIndexes.stream())
+                .allMatch(index -> cluster.getStatus(index).problem().isEmpty()));
+        int laggingIndex = otherIndexes.get(cluster.waitForLeader() == otherIndexes.get(0) ? 1 : 0);
+        int currentIndex = 3 - replacedIndex - laggingIndex;
+        cluster.dropEntries(laggingIndex, entry -> true);
+        commitRounds(1);
+        cluster.isolateMaster(currentIndex);
+        cluster.isolateMaster(3);
+        cluster.dropEntries(laggingIndex, entry -> false);
+
+        cluster.resolveAddress(laggingIndex, replacedIndex, replacedIndex);
+        cluster.connectMasters(laggingIndex, replacedIndex);
+
+        cluster.waitForStatuses(() -> cluster.getStatus(replacedIndex).role() != Role.FOLLOWER
+                || cluster.getLeaders().contains(laggingIndex));
+        assertNeverLeader(laggingIndex, replacedIndex);
+        cluster.stopMaster(3);
+        cluster.resolveAddress(currentIndex, replacedIndex, replacedIndex);
+        cluster.healNetwork();
+        cluster.waitForRecovery();
         assertNoCommitIsLost();
     }
 
