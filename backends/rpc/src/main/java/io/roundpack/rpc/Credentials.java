@@ -42,10 +42,15 @@ public final class Credentials {
 
     /** Reads a credentials directory, and follows its changes. Refuses files that other users can read or replace. */
     public static Credentials readFiles(Path directory) throws IOException {
-        return readFiles(directory, directory);
+        Credentials credentials = readFiles(directory, directory);
+        credentials.startStoringRevocations();
+        return credentials;
     }
 
-    /** As {@link #readFiles(Path)}, and stores the revocations in {@code stateDirectory}, since a service cannot write its credentials. */
+    /**
+     * As {@link #readFiles(Path)}, and keeps the revocations in {@code stateDirectory}, since a service cannot write its credentials.
+     * Nothing is written there before {@link #startStoringRevocations}.
+     */
     public static Credentials readFiles(Path directory, Path stateDirectory) throws IOException {
         TlsSource source = new TlsSource(new CredentialFiles(directory), stateDirectory);
         return new Credentials("", source, source.getSnapshot().holder().serial() + ":" + directory);
@@ -73,6 +78,11 @@ public final class Credentials {
 
     public static Credentials ofEphemeralToken(String token) {
         return new Credentials(token, null, token);
+    }
+
+    /** The caller has checked that the state directory is its own. */
+    public void startStoringRevocations() {
+        getTlsSource().ifPresent(TlsSource::startStoringRevocations);
     }
 
     /** Returns the secret of ephemeral credentials. */

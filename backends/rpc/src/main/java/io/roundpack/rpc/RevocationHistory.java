@@ -19,6 +19,7 @@ final class RevocationHistory {
     private final Set<String> serials = new HashSet<>();
     private final Set<String> storedSerials = new HashSet<>();
     private String writeError = "";
+    private boolean isStoring;
 
     RevocationHistory(Path parentDirectory) throws IOException {
         directory = parentDirectory.resolve(Credentials.REVOCATION_DIRECTORY);
@@ -36,8 +37,17 @@ final class RevocationHistory {
         return Set.copyOf(serials);
     }
 
+    void startStoring() {
+        isStoring = true;
+        addSerials(Set.of());
+    }
+
     /** A read-only directory is no error while revoked.txt is complete. The next call repeats a failed write. */
     void addSerials(Set<String> addedSerials) {
+        if (!isStoring) {
+            serials.addAll(addedSerials);
+            return;
+        }
         try {
             storeSerials(addedSerials);
         } catch (IOException e) {

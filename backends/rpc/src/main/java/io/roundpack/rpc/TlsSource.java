@@ -68,6 +68,10 @@ final class TlsSource {
         requiredRoles.add(role);
     }
 
+    synchronized void startStoringRevocations() {
+        revocations.startStoring();
+    }
+
     synchronized void addRevokedSerials(Set<String> serials) {
         revocations.addSerials(serials);
         reloadChangedFiles();

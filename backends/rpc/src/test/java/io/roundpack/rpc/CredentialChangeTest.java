@@ -197,6 +197,7 @@ class CredentialChangeTest {
         Path stateDirectory = Files.createFile(directory.resolve("state"));
         Files.writeString(masterFiles.getRevocationFile(), "abc\n");
         Credentials credentials = Credentials.readFiles(masterFiles.directory(), stateDirectory);
+        credentials.startStoringRevocations();
         reloadFiles(credentials);
         assertThat(credentials.findProblem()).isEmpty();
 

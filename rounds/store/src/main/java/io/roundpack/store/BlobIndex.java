@@ -5,10 +5,13 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedDeque;
@@ -88,7 +91,7 @@ public final class BlobIndex implements BlobReader {
             indexNewPacks();
         }
         try {
-            return readIndexedBlob(id, List.of());
+            return readIndexedBlob(id, Map.of());
         } catch (BlobUnavailableException e) {
             // Another pack may hold an intact copy.
             return readIndexedBlob(id, indexNewPacks());
@@ -117,9 +120,10 @@ public final class BlobIndex implements BlobReader {
         return Optional.empty();
     }
 
-    private ByteString readIndexedBlob(BlobId id, List<String> indexErrors) throws BlobUnavailableException {
+    private ByteString readIndexedBlob(BlobId id, Map<PackId, IOException> indexErrors)
+            throws BlobUnavailableException {
         long prefix = getPrefix(id);
-        BlobUnavailableException damage = null;
+        List<BlobUnavailableException> failures = new ArrayList<>();
         for (IndexedPack indexedPack : indexedPacks) {
             int entryIndex = indexedPack.findEntry(prefix);
             if (entryIndex < 0) {
@@ -135,28 +139,33 @@ public final class BlobIndex implements BlobReader {
                 });
                 return Blob.verifyContent(id, content, storage).content();
             } catch (BlobUnavailableException e) {
-                damage = e;
+                failures.add(e);
             } catch (IOException e) {
-                damage = BlobUnavailableException.forUnreadableBlob(id, storage, e);
+                failures.add(BlobUnavailableException.forUnreadableBlob(id, storage, e));
             }
         }
-        if (damage != null) {
-            throw damage;
-        }
-        throw BlobUnavailableException.forMissingBlob(
-                id, indexErrors.isEmpty() ? source : source + "; " + String.join("; ", indexErrors));
+        List<String> storages = new ArrayList<>(List.of(source.toString()));
+        indexErrors.forEach((packId, error) -> {
+            storages.add("pack " + packId + ": " + error.getMessage());
+            if (error instanceof PackReadException) {
+                failures.add(BlobUnavailableException.forUnreadableBlob(id, "pack " + packId, error));
+            }
+        });
+        throw failures.stream()
+                .max(Comparator.comparing(BlobUnavailableException::mayBeTransient))
+                .orElseGet(() -> BlobUnavailableException.forMissingBlob(id, String.join("; ", storages)));
     }
 
-    /** Indexes the packs that this object has not seen, and returns a message for each one that is unreadable. */
-    private synchronized List<String> indexNewPacks() throws IOException {
+    /** Indexes the packs that this object has not seen, and returns the error of each one that is unreadable. */
+    private synchronized Map<PackId, IOException> indexNewPacks() throws IOException {
         Set<PackId> newPacks = new HashSet<>(source.listPacks());
         indexedPacks.forEach(pack -> newPacks.remove(pack.id));
-        List<String> errors = new ArrayList<>();
+        Map<PackId, IOException> errors = new HashMap<>();
         for (PackId id : newPacks) {
             try {
                 indexPack(id);
             } catch (IOException e) {
-                errors.add("pack " + id + ": " + e.getMessage());
+                errors.put(id, e);
             }
         }
         return errors;

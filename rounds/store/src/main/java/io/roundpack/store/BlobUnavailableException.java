@@ -12,7 +12,12 @@ public final class BlobUnavailableException extends IOException {
         return new BlobUnavailableException(blobId, "is missing from " + location);
     }
 
-    static BlobUnavailableException forUnreadableBlob(BlobId blobId, Object location, IOException cause) {
+    /** Returns whether a {@link PackReadException} has hidden the blob, so that a later read may succeed. */
+    public boolean mayBeTransient() {
+        return getCause() instanceof PackReadException;
+    }
+
+    public static BlobUnavailableException forUnreadableBlob(BlobId blobId, Object location, IOException cause) {
         BlobUnavailableException failure = new BlobUnavailableException(
                 blobId, "is damaged or unreadable in " + location + ": " + cause.getMessage());
         failure.initCause(cause);

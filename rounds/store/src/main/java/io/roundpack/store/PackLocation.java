@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
@@ -19,6 +20,11 @@ public record PackLocation(Path file, long offset, int maxLength) {
     @FunctionalInterface
     interface PackParser<T> {
         T parsePack(PackIndex.RangeReader pack, long packBytes) throws IOException;
+    }
+
+    @FunctionalInterface
+    private interface FileCall<T> {
+        T accessFile() throws IOException;
     }
 
     public static PackLocation ofFile(Path file) {
@@ -56,16 +62,26 @@ public record PackLocation(Path file, long offset, int maxLength) {
     }
 
     <T> T parseContent(PackParser<T> parser) throws IOException {
-        try (RandomAccessFile input = new RandomAccessFile(file.toFile(), "r")) {
-            long packBytes = Math.max(0, Math.min(maxLength, input.length() - offset));
+        try (RandomAccessFile input = callFile(() -> new RandomAccessFile(file.toFile(), "r"))) {
+            long packBytes = Math.max(0, Math.min(maxLength, callFile(input::length) - offset));
             PackIndex.RangeReader reader = (rangeOffset, rangeLength) -> {
                 PackIndex.checkRange(rangeOffset, rangeLength, packBytes, file);
                 byte[] range = new byte[Math.toIntExact(rangeLength)];
-                input.seek(offset + rangeOffset);
-                input.readFully(range);
-                return UnsafeByteOperations.unsafeWrap(range);
+                return callFile(() -> {
+                    input.seek(offset + rangeOffset);
+                    input.readFully(range);
+                    return UnsafeByteOperations.unsafeWrap(range);
+                });
             };
             return parser.parsePack(reader, packBytes);
+        }
+    }
+
+    private <T> T callFile(FileCall<T> call) throws IOException {
+        try {
+            return call.accessFile();
+        } catch (IOException e) {
+            throw Files.notExists(file) ? e : new PackReadException(file, e);
         }
     }
 }

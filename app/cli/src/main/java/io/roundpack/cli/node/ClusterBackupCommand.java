@@ -39,12 +39,13 @@ final class ClusterBackupCommand implements Callable<Integer> {
         try {
             report = downloadBackup(clusterOptions.getCluster());
         } catch (FileAlreadyExistsException e) {
-            throw new BadInputException(file + " exists. Give the backup a new name.", e);
+            throw new BadInputException(e.getFile() + " exists. Give the backup a new name.", e);
         }
-        Console.printLine("Wrote " + describeContent(report) + " to " + file + ".");
+        Console.printLine("Wrote " + describeContent(report) + " to "
+                + (report.gaps().isEmpty() ? file : BackupFile.getIncompleteFile(file)) + ".");
         if (!report.gaps().isEmpty()) {
             report.gaps().forEach(Console::printWarning);
-            throw new IOException("The backup is incomplete, since no master that answers has an intact copy of these"
+            throw new IOException("The backup is incomplete, since no master that answers could read all data of these"
                     + " runs. Keep your earlier backups. This one restores only with --allow-incomplete.");
         }
         return ExitCode.OK;

@@ -74,6 +74,9 @@ final class ClusterRestoreCommand implements Callable<Integer> {
                         : "Start one of its " + report.masterCount() + " masters with --data " + dataDirectory
                                 + ", and the others with new, empty directories. They copy the runs, so restore nothing"
                                 + " for them. Keep the backup until cluster status reports no problem.");
+        Console.printLine(
+                "The backup lacks the certificates that were revoked after it. If there are any, first append the"
+                        + " authority's revoked.txt to that of the masters.");
         return ExitCode.OK;
     }
 

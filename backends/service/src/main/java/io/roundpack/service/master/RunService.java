@@ -374,7 +374,7 @@ final class RunService extends RunServiceGrpc.RunServiceImplBase implements Rpc.
             return Status.FAILED_PRECONDITION.withDescription(failure.getMessage());
         } else if (failure instanceof DiskFullException full && full.isMajorityFull()) {
             return Status.RESOURCE_EXHAUSTED.withDescription(failure.getMessage());
-        } else if (failure instanceof BlobUnavailableException) {
+        } else if (failure instanceof BlobUnavailableException unavailable && !unavailable.mayBeTransient()) {
             // While a master that may hold the blob does not respond, the store throws another IOException.
             return Status.DATA_LOSS.withDescription(failure.getMessage());
         } else if (failure instanceof IOException) {

@@ -123,6 +123,10 @@ abstract class MasterFixture {
         startMaster(RunPolicy.DEFAULT, Long.MAX_VALUE);
     }
 
+    Path getDataDirectory() {
+        return directory;
+    }
+
     /** Returns a channel without the client's retries. The caller shuts it down. */
     ManagedChannel openChannel() {
         return Rpc.openChannel(address, credentials);

@@ -15,6 +15,7 @@ import io.roundpack.rpc.Credentials;
 import io.roundpack.rpc.Role;
 import io.roundpack.rpc.Rpc;
 import io.roundpack.service.proto.RunServiceGrpc;
+import io.roundpack.store.replicated.Replica;
 import io.roundpack.store.replicated.ReplicaOptions;
 import io.roundpack.store.replicated.backup.BackupFile;
 import io.roundpack.store.replicated.backup.ClusterRestore;
@@ -25,6 +26,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalInt;
 import org.junit.jupiter.api.Test;
@@ -64,7 +66,7 @@ class SharedRevocationTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"backup", "data-0"})
+    @ValueSource(strings = {"backup", "truncated", "data-0"})
     void restoreKeepsARevocationThatTheFileNoLongerLists(String backupName) throws IOException {
         CertificateAuthority authority = new CertificateAuthority(directory.resolve("authority"));
         assertThat(authority.createIfMissing()).isTrue();
@@ -78,14 +80,41 @@ class SharedRevocationTest {
                             .gaps()
                             .isEmpty());
         }
+        byte[] content = Files.readAllBytes(directory.resolve("backup"));
+        // The hash has 32 bytes, and follows the summary.
+        Files.write(directory.resolve("truncated"), Arrays.copyOf(content, content.length - 40));
         Path restored = directory.resolve("restored");
 
         var unused = ClusterRestore.restoreBackup(
-                directory.resolve(backupName), restored, OptionalInt.empty(), /* allowsGaps= */ false, run -> true);
+                directory.resolve(backupName),
+                restored,
+                OptionalInt.empty(),
+                /* allowsGaps= */ backupName.equals("truncated"),
+                run -> true);
 
         assertThat(Credentials.readFiles(directory.resolve("master-0"), restored)
                         .listRevokedSerials())
                 .containsExactly("abc");
+    }
+
+    @Test
+    void masterWritesNoRevocationToADirectoryThatItRefuses() throws IOException {
+        CertificateAuthority authority = new CertificateAuthority(directory.resolve("authority"));
+        assertThat(authority.createIfMissing()).isTrue();
+        var unused = authority.issueIdentity(directory.resolve("master"), "master", Role.MASTER, "default");
+        Files.writeString(directory.resolve("master/revoked.txt"), "abc\n");
+        Path dataDirectory = Files.createDirectory(directory.resolve("data"));
+        List<HostAndPort> addresses = List.of(HostAndPort.fromParts("127.0.0.1", 1));
+        Credentials credentials = Credentials.readFiles(directory.resolve("master"), dataDirectory);
+
+        assertThatThrownBy(() -> Replica.open(
+                        new ReplicaOptions(dataDirectory, addresses, 0, ReplicaOptions.StartMode.JOIN), credentials))
+                .hasMessageContaining("holds no cluster");
+
+        assertThat(dataDirectory.resolve(Credentials.REVOCATION_DIRECTORY)).doesNotExist();
+        Replica.open(new ReplicaOptions(dataDirectory, addresses, 0, ReplicaOptions.StartMode.CREATE), credentials)
+                .close();
+        assertThat(Credentials.readStoredRevocations(dataDirectory)).containsExactly("abc");
     }
 
     private List<HostAndPort> startMasters(CertificateAuthority authority, int masterCount, Closer closer)

@@ -15,11 +15,13 @@ import io.roundpack.store.replicated.backup.BackupService;
 import io.roundpack.store.replicated.catalog.CatalogLog;
 import io.roundpack.store.replicated.catalog.CatalogState;
 import io.roundpack.store.replicated.catalog.RunCatalog;
+import io.roundpack.store.replicated.catalog.StoredCatalog;
 import io.roundpack.store.replicated.clock.ClusterClock;
 import io.roundpack.store.replicated.clock.Uptime;
 import io.roundpack.store.replicated.concurrent.BackgroundLoop;
 import io.roundpack.store.replicated.disk.DataDirectory;
 import io.roundpack.store.replicated.disk.FileSyncer;
+import io.roundpack.store.replicated.disk.LogStorage;
 import io.roundpack.store.replicated.membership.InitialMembers;
 import io.roundpack.store.replicated.membership.MasterExclusion;
 import io.roundpack.store.replicated.membership.MemberAdminService;
@@ -34,6 +36,7 @@ import io.roundpack.store.replicated.pack.PackMaintenance;
 import io.roundpack.store.replicated.pack.PackReplicator;
 import io.roundpack.store.replicated.pack.PackStore;
 import io.roundpack.store.replicated.pack.ReadWatchdog;
+import io.roundpack.store.replicated.proto.CatalogSnapshot;
 import io.roundpack.store.replicated.proto.Command;
 import io.roundpack.store.replicated.proto.LogState;
 import io.roundpack.store.replicated.proto.MemberListRecord.Member;
@@ -50,6 +53,7 @@ import io.roundpack.store.replicated.recovery.TermHistory;
 import java.io.Closeable;
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -131,6 +135,12 @@ public final class Replica implements Closeable {
             identity = new ClusterIdentity(directory, new MemberBinding(directory));
             MemberList list = InitialMembers.selectList(options, directory, identity.getBinding());
             store = new PackStore(directory);
+            if (list.getMembers().size() == 1
+                    && !store.holdsPacks()
+                    && PackStore.listNumberedFiles(directory.getSegmentDirectory(), PackStore.SEGMENT_SUFFIX)
+                            .isEmpty()) {
+                checkNoPackIsRetained(directory);
+            }
             members = new Members(
                     options,
                     list,
@@ -139,6 +149,7 @@ public final class Replica implements Closeable {
             directory.close();
             throw e;
         }
+        credentials.startStoringRevocations();
         supervisor = new RaftSupervisor(options, directory, syncer, identity, members, snapshotInterval);
         originVerifier = new OriginVerifier(options, identity, supervisor, store, members);
         lagMonitor = new LagMonitor(members);
@@ -149,6 +160,27 @@ public final class Replica implements Closeable {
         maintenance = new PackMaintenance(members, store, fetcher);
         memberChanger = new MemberChanger(
                 members, identity, catalogLog, store, replicator, maintenance, this::recordClockAndId, threads);
+    }
+
+    /** A single master would fail every open run, and write new segments under the names of the missing ones. */
+    private static void checkNoPackIsRetained(DataDirectory directory) throws IOException {
+        if (!Files.isDirectory(LogStorage.getGroupDirectory(directory.getRoot()).resolve(LogStorage.LOG_DIRECTORY))) {
+            return;
+        }
+        List<String> gaps = new ArrayList<>();
+        Optional<CatalogSnapshot> catalog = StoredCatalog.readCatalog(directory.getRoot(), gaps::add);
+        // The load of a damaged log reports that damage.
+        if (gaps.isEmpty()
+                && catalog.stream()
+                        .flatMap(snapshot -> snapshot.getRunsList().stream())
+                        .anyMatch(run -> !CatalogState.Run.fromMessage(run)
+                                .listRetainedPacks()
+                                .isEmpty())) {
+            throw new IOException(
+                    ("The log in %s has runs, but their packs in %s are missing. Check the mounts. If they are lost,"
+                                    + " restore a backup, or run `roundpack cluster restore %1$s --allow-incomplete` to continue without them")
+                            .formatted(directory, directory.getSegmentDirectory()));
+        }
     }
 
     /** Locks the data directory and checks its format. */

@@ -95,8 +95,64 @@ class DiskFaultTest extends ReplicaFixture {
         damage.applyToPacks(List.of(pack));
 
         assertThatThrownBy(this::assertNoCommitIsLost)
-                .isInstanceOf(BlobUnavailableException.class)
+                .isInstanceOfSatisfying(
+                        BlobUnavailableException.class,
+                        e -> assertThat(e.mayBeTransient()).isFalse())
                 .hasMessageContainingAll(pack.file().toString(), entry.id().toString());
+    }
+
+    @Test
+    void runningSingleMasterTakesNoReadErrorForALoss() throws IOException {
+        startCluster(1);
+        Path copy = Files.copy(listPacks(0).get(0).file(), root.resolve("copy"));
+        Path segment = makeSegmentUnreadable(0);
+
+        waitForProblem(0, "Cannot read " + segment);
+
+        assertThatThrownBy(this::assertNoCommitIsLost)
+                .isInstanceOfSatisfying(
+                        BlobUnavailableException.class,
+                        e -> assertThat(e.mayBeTransient()).isTrue());
+        assertThat(cluster.getStatus(0).problem()).doesNotContain("no master has an intact copy");
+        Files.move(copy, segment, StandardCopyOption.ATOMIC_MOVE);
+        cluster.waitForRecovery();
+        assertNoCommitIsLost();
+    }
+
+    /** A file system that is not mounted leaves an empty directory. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void singleMasterDoesNotStartWithoutItsPacks(boolean hasEmptyDirectory) throws IOException {
+        startCluster(1);
+        cluster.stopAll();
+        Path segmentDirectory = cluster.getDirectory(0).resolve("packs");
+        Files.move(segmentDirectory, root.resolve("moved"));
+        if (hasEmptyDirectory) {
+            Files.createDirectories(segmentDirectory.resolve("lost+found"));
+        }
+
+        assertThatThrownBy(() -> cluster.startAll(StartMode.CREATE))
+                .hasMessageContainingAll(segmentDirectory.toString(), "--allow-incomplete");
+
+        cluster.stopAll();
+        if (hasEmptyDirectory) {
+            deleteDirectory(segmentDirectory);
+        }
+        Files.move(root.resolve("moved"), segmentDirectory);
+        cluster.startAll(StartMode.JOIN);
+        assertNoCommitIsLost();
+    }
+
+    @Test
+    void singleMasterWhoseRunsAreDeletedStartsWithoutPacks() throws IOException {
+        startCluster(1);
+        cluster.getCatalog(0).deleteRun(RUN_ID);
+        ReplicaCluster.waitUntil(() -> listFiles(0, SEGMENTS).isEmpty());
+        cluster.stopAll();
+
+        cluster.startAll(StartMode.JOIN);
+
+        assertThat(cluster.callLeader(RunCatalog::listOpenRuns)).isEmpty();
     }
 
     @ParameterizedTest
@@ -148,9 +204,14 @@ class DiskFaultTest extends ReplicaFixture {
         Path copy = Files.copy(listPacks(0).get(0).file(), root.resolve("copy"));
         Path segment = makeSegmentUnreadable(0);
         cluster.startAll(StartMode.JOIN);
-        waitForProblem(0, "no master has an intact copy");
+        waitForProblem(0, "Cannot read " + segment);
+        assertThatThrownBy(this::assertNoCommitIsLost)
+                .isInstanceOfSatisfying(
+                        BlobUnavailableException.class,
+                        e -> assertThat(e.mayBeTransient()).isTrue());
+        assertThat(cluster.getStatus(0).problem()).doesNotContain("no master has an intact copy");
 
-        Files.move(copy, segment, StandardCopyOption.REPLACE_EXISTING);
+        Files.move(copy, segment, StandardCopyOption.ATOMIC_MOVE);
 
         cluster.waitForRecovery();
         // Compaction moves the packs to a new segment.
@@ -343,8 +404,9 @@ class DiskFaultTest extends ReplicaFixture {
     /** A directory can be opened, and every read of it fails. File permissions would not stop root. */
     private Path makeSegmentUnreadable(int index) throws IOException {
         Path segment = listPacks(index).get(0).file();
-        Files.delete(segment);
-        return Files.createDirectory(segment);
+        // Unlike a directory, a link to it replaces the file in one step.
+        Path link = Files.createSymbolicLink(root.resolve("link"), Files.createDirectory(root.resolve("directory")));
+        return Files.move(link, segment, StandardCopyOption.ATOMIC_MOVE);
     }
 
     /** A full master that is elected gives way at its first write, which fails. */

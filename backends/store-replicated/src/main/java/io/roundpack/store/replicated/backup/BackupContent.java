@@ -14,6 +14,10 @@ import java.util.Set;
 
 /** Collects what a backup holds, and finds the runs of which it lacks packs. */
 final class BackupContent {
+    static final String LOST_REVOCATIONS_GAP = "Revoked certificates may be accepted again, so append the authority's"
+            + " revoked.txt to that of the new masters.";
+
+    private final Set<String> revokedSerials = new HashSet<>();
     private final Set<PackKey> packs = new HashSet<>();
     private final List<CatalogSnapshot.Run> runs = new ArrayList<>();
     private final List<String> gaps = new ArrayList<>();
@@ -33,8 +37,11 @@ final class BackupContent {
                     PackId.parseName(record.getPack().getPackName())));
         } else if (record.hasRun()) {
             addRun(record.getRun());
+        } else if (record.hasRevocations()) {
+            revokedSerials.addAll(record.getRevocations().getSerialsList());
         } else {
             summary = record.getSummary();
+            revokedSerials.addAll(summary.getRevokedSerialsList());
         }
     }
 
@@ -45,6 +52,10 @@ final class BackupContent {
     /** Returns the runs whose input is complete, each with the rounds before its first incomplete one. */
     List<CatalogSnapshot.Run> getRuns() {
         return runs;
+    }
+
+    Set<String> getRevokedSerials() {
+        return revokedSerials;
     }
 
     BackupRecord.Summary getSummary() {

@@ -6,6 +6,7 @@ import com.google.common.hash.Hashing;
 import com.google.common.hash.HashingOutputStream;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
 import io.grpc.ManagedChannel;
 import io.grpc.StatusRuntimeException;
 import io.roundpack.rpc.Credentials;
@@ -35,7 +36,7 @@ public final class BackupFile {
 
     /**
      * Creates {@code file}, readable only by its owner, from the cluster that {@code leader} leads. After a failure or a
-     * crash there is no such file.
+     * crash there is no such file. A backup with gaps is written to {@link #getIncompleteFile} instead.
      *
      * @throws FileAlreadyExistsException if {@code file} exists
      * @throws NotLeaderException if the transfer fails, which a call to the next leader can repeat
@@ -48,7 +49,10 @@ public final class BackupFile {
             if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
                 throw new FileAlreadyExistsException(file.toString());
             }
-            PartialBackup.createFile(file, output -> writeRecords(channel, leader, content, output));
+            PartialBackup.createFile(
+                    file,
+                    output -> writeRecords(channel, leader, content, output),
+                    () -> content.createReport().gaps().isEmpty() ? file : getIncompleteFile(file));
         } catch (StatusRuntimeException e) {
             throw switch (e.getStatus().getCode()) {
                 case PERMISSION_DENIED, UNAUTHENTICATED ->
@@ -61,6 +65,11 @@ public final class BackupFile {
         return content.createReport();
     }
 
+    /** Returns the name that keeps a script from taking an incomplete backup for {@code file}. */
+    public static Path getIncompleteFile(Path file) {
+        return file.resolveSibling(file.getFileName() + ".incomplete");
+    }
+
     static int computeChecksum(ByteString bytes) {
         CRC32C checksum = new CRC32C();
         bytes.asReadOnlyByteBufferList().forEach(checksum::update);
@@ -71,6 +80,7 @@ public final class BackupFile {
             ManagedChannel channel, HostAndPort leader, BackupContent content, OutputStream output) throws IOException {
         HashingOutputStream hashedOutput = new HashingOutputStream(Hashing.sha256(), output);
         hashedOutput.write(MAGIC);
+        CodedOutputStream encoder = CodedOutputStream.newInstance(hashedOutput);
         Iterator<BackupRecord> records =
                 BackupGrpc.newBlockingStub(channel).readBackup(ReadBackupRequest.getDefaultInstance());
         while (records.hasNext()) {
@@ -79,11 +89,14 @@ public final class BackupFile {
                 var unused = RunPack.fromMessage(record.getPack(), "master " + leader);
             }
             content.addRecord(record);
-            record.toBuilder()
-                    .setChecksum(computeChecksum(record.toByteString()))
+            ByteString bytes = record.toByteString();
+            // The checksum comes last, although its field number is not the highest.
+            encoder.writeBytesNoTag(bytes.concat(BackupRecord.newBuilder()
+                    .setChecksum(computeChecksum(bytes))
                     .build()
-                    .writeDelimitedTo(hashedOutput);
+                    .toByteString()));
         }
+        encoder.flush();
         output.write(hashedOutput.hash().asBytes());
     }
 }

@@ -51,6 +51,7 @@ final class BackupFileReader {
     void readRecords(BackupContent.RecordConsumer consumer) throws IOException {
         boolean isIntact = checkHash();
         boolean hasSummary = false;
+        boolean hasRevocations = false;
         long recordEnd = BackupFile.MAGIC.length;
         try (InputStream input = openFile()) {
             boolean hasMagic = Arrays.equals(input.readNBytes(BackupFile.MAGIC.length), BackupFile.MAGIC);
@@ -71,6 +72,7 @@ final class BackupFileReader {
                 consumer.acceptRecord(
                         isIntact || record.hasChecksum() ? record : unverifiedRecords.acceptRecord(record));
                 hasSummary = record.hasSummary();
+                hasRevocations |= record.hasRevocations();
                 offset += frame.byteCount();
                 recordEnd = offset;
             }
@@ -85,7 +87,8 @@ final class BackupFileReader {
                     "The backup " + file + " is truncated or damaged, and has no intact record.");
         } else if (!hasSummary) {
             gapConsumer.accept("The file is truncated or damaged from offset " + recordEnd
-                    + " on, so it lacks the later runs and the list of deleted runs.");
+                    + " on, so it lacks the later runs and the list of deleted runs."
+                    + (hasRevocations ? "" : " " + BackupContent.LOST_REVOCATIONS_GAP));
         }
     }
 

@@ -19,6 +19,7 @@ import io.roundpack.store.replicated.proto.CatalogSnapshot;
 import io.roundpack.store.replicated.proto.ReadBackupRequest;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.Set;
 
 /** Sends the backup of a running cluster. Packs are immutable, so no commit has to wait for it. */
 public final class BackupService extends BackupGrpc.BackupImplBase {
@@ -47,6 +48,14 @@ public final class BackupService extends BackupGrpc.BackupImplBase {
     private void sendBackup(ServerCallStreamObserver<BackupRecord> stream) throws IOException {
         CatalogSnapshot catalog = log.readCurrentState().captureSnapshot().get();
         CatalogSnapshot.Builder remainder = catalog.toBuilder().clearRuns();
+        Set<String> revokedSerials = credentials.listRevokedSerials();
+        if (!revokedSerials.isEmpty()) {
+            sendRecord(
+                    stream,
+                    BackupRecord.newBuilder()
+                            .setRevocations(
+                                    BackupRecord.Revocations.newBuilder().addAllSerials(revokedSerials)));
+        }
         for (CatalogSnapshot.Run run : catalog.getRunsList()) {
             // A deletion since the capture has removed the run's packs.
             if (sendPacks(stream, CatalogState.Run.fromMessage(run))

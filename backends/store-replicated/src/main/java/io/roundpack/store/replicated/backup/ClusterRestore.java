@@ -131,8 +131,7 @@ public final class ClusterRestore {
                         new ClusterRestore(backup, isValidRun, stagingDirectory, checkedContent.getRuns());
                 BackupReport report = restore.writeDirectory(masterCount, allowsGaps);
                 // Before the log, without which no master starts.
-                Credentials.storeRevocations(
-                        dataDirectory, checkedContent.getSummary().getRevokedSerialsList());
+                Credentials.storeRevocations(dataDirectory, checkedContent.getRevokedSerials());
                 restore.publishDirectory(dataDirectory);
                 return report;
             } finally {

@@ -11,10 +11,8 @@ import io.roundpack.store.PackDirectory;
 import io.roundpack.store.PackId;
 import io.roundpack.store.PackLocation;
 import io.roundpack.store.replicated.catalog.CatalogState;
+import io.roundpack.store.replicated.catalog.StoredCatalog;
 import io.roundpack.store.replicated.disk.DataDirectory;
-import io.roundpack.store.replicated.disk.EntryFile;
-import io.roundpack.store.replicated.disk.LogSegmentFile;
-import io.roundpack.store.replicated.disk.LogSegmentFile.Tail;
 import io.roundpack.store.replicated.disk.LogStorage;
 import io.roundpack.store.replicated.pack.PackKey;
 import io.roundpack.store.replicated.pack.PackStore;
@@ -22,9 +20,7 @@ import io.roundpack.store.replicated.pack.RunPack;
 import io.roundpack.store.replicated.pack.SegmentFile;
 import io.roundpack.store.replicated.proto.BackupRecord;
 import io.roundpack.store.replicated.proto.CatalogSnapshot;
-import io.roundpack.store.replicated.proto.Command;
 import io.roundpack.store.replicated.proto.MasterFormat;
-import io.roundpack.store.replicated.recovery.RecoveryGuard;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -35,10 +31,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,13 +43,11 @@ final class DirectoryBackup {
     private final Path root;
     private final Path groupDirectory;
     private final Consumer<String> gapConsumer;
-    private final CatalogState state = new CatalogState();
-    private TermIndex lastEntry = RecoveryGuard.EMPTY_LOG;
 
     private final ListMultimap<PackKey, PackLocation> packLocations = ArrayListMultimap.create();
     private final Map<BlobId, PackLocation> headerlessPacks = new HashMap<>();
 
-    /** @param gapConsumer receives a sentence if the log lacks entries, or the format is unknown */
+    /** @param gapConsumer receives a sentence for each file other than a pack that is damaged or missing */
     DirectoryBackup(Path root, Consumer<String> gapConsumer) {
         this.root = root;
         this.gapConsumer = gapConsumer;
@@ -75,9 +67,10 @@ final class DirectoryBackup {
                         + ". Stop it, or run `roundpack cluster backup` and restore that file.");
             }
             int masterCount = readMasterCount();
-            readLog();
+            CatalogSnapshot catalog = StoredCatalog.readCatalog(root, gapConsumer)
+                    .orElseThrow(() -> new InvalidBackupException(
+                            "The backup " + root + " has neither a snapshot nor the start of its log."));
             locatePacks();
-            CatalogSnapshot catalog = state.captureSnapshot().get();
             for (CatalogSnapshot.Run run : catalog.getRunsList()) {
                 for (PackId id : CatalogState.Run.fromMessage(run).listRetainedPacks()) {
                     Optional<RunPack> pack =
@@ -93,10 +86,18 @@ final class DirectoryBackup {
             consumer.acceptRecord(BackupRecord.newBuilder()
                     .setSummary(BackupRecord.Summary.newBuilder()
                             .setCatalog(catalog.toBuilder().clearRuns())
-                            .addAllRevokedSerials(Credentials.readStoredRevocations(root))
+                            .addAllRevokedSerials(readRevocations())
                             .setMasterCount(masterCount))
                     .build());
         }
+    }
+
+    private Set<String> readRevocations() throws IOException {
+        Path directory = root.resolve(Credentials.REVOCATION_DIRECTORY);
+        if (!Files.notExists(directory) && !(Files.isDirectory(directory) && Files.isReadable(directory))) {
+            gapConsumer.accept("Cannot read " + directory + ". " + BackupContent.LOST_REVOCATIONS_GAP);
+        }
+        return Credentials.readStoredRevocations(root);
     }
 
     private boolean tryLock(FileChannel lockChannel) throws IOException {
@@ -122,69 +123,6 @@ final class DirectoryBackup {
                     .formatted(file, format.getVersion(), DataDirectory.CHANGED_MEMBERS_FORMAT_VERSION));
         }
         return format.getMasterCount();
-    }
-
-    /** Applies every intact entry, since a master does not know which of its last ones were acknowledged. */
-    private void readLog() throws IOException {
-        Optional<Path> snapshot = LogStorage.findLatestSnapshot(groupDirectory.resolve(LogStorage.SNAPSHOT_DIRECTORY));
-        if (snapshot.isPresent()) {
-            state.restoreSnapshot(readMessage(snapshot.get(), CatalogSnapshot.parser()));
-            lastEntry = SimpleStateMachineStorage.getTermIndexFromSnapshotFile(
-                    snapshot.get().toFile());
-        }
-        Optional<String> gap = applySegments();
-        if (lastEntry.getIndex() < 0) {
-            throw new InvalidBackupException(
-                    "The backup " + root + " has neither a snapshot nor the start of its log.");
-        }
-        gap.or(this::findMissingEntry).ifPresent(gapConsumer);
-    }
-
-    /** Returns why the log ends early, if its files show that. */
-    private Optional<String> applySegments() throws IOException {
-        long requiredIndex = -1;
-        boolean hasDamagedTail = false;
-        for (LogSegmentFile segment : LogSegmentFile.listSegments(groupDirectory.resolve(LogStorage.LOG_DIRECTORY))) {
-            for (LogEntryProto entry : segment.readEntries()) {
-                // An entry of a lower term is one that a received snapshot has superseded.
-                if (entry.getIndex() == lastEntry.getIndex() + 1 && entry.getTerm() >= lastEntry.getTerm()) {
-                    applyEntry(entry);
-                }
-            }
-            LogSegmentFile.Content content = segment.readContent();
-            requiredIndex = Math.max(requiredIndex, Math.max(content.lastIndex(), segment.parseEndIndex()));
-            hasDamagedTail = segment.isOpen() && content.tail() == Tail.DAMAGED;
-        }
-        return hasDamagedTail || requiredIndex > lastEntry.getIndex()
-                ? Optional.of("The log is truncated or damaged after entry " + lastEntry.getIndex() + ".")
-                : Optional.empty();
-    }
-
-    private void applyEntry(LogEntryProto entry) throws IOException {
-        if (entry.hasStateMachineLogEntry()) {
-            var unused = state.applyEntry(
-                    entry.getIndex(),
-                    Command.parseFrom(
-                            entry.getStateMachineLogEntry().getLogData().toByteArray()));
-        }
-        lastEntry = TermIndex.valueOf(entry);
-    }
-
-    /** Only these two files show that a log has lost its last entries. */
-    private Optional<String> findMissingEntry() {
-        for (Path file :
-                List.of(root.resolve(DataDirectory.APPLIED_FILE), groupDirectory.resolve(LogStorage.COMMITTED_FILE))) {
-            try {
-                TermIndex entry = new EntryFile(file).readEntry().orElse(RecoveryGuard.EMPTY_LOG);
-                if (entry.getIndex() > lastEntry.getIndex()) {
-                    return Optional.of("The log ends at entry %d, but %s names entry %d."
-                            .formatted(lastEntry.getIndex(), file, entry.getIndex()));
-                }
-            } catch (IOException e) {
-                return Optional.of("The log may lack its last entries: " + e.getMessage());
-            }
-        }
-        return Optional.empty();
     }
 
     private void locatePacks() throws IOException {

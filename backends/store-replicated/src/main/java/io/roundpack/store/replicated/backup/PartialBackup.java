@@ -18,6 +18,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,20 +32,24 @@ final class PartialBackup {
 
     private PartialBackup() {}
 
-    /** Gives the content the name {@code file} once it is durable. A hard link, unlike a rename, replaces no file. */
-    static void createFile(Path file, AtomicFiles.ContentWriter content) throws IOException {
+    /**
+     * Gives the content a name in the directory of {@code file} once it is durable. A hard link, unlike a rename, replaces no file.
+     *
+     * @param finalFile supplies that name once the content is written
+     */
+    static void createFile(Path file, AtomicFiles.ContentWriter content, Supplier<Path> finalFile) throws IOException {
         Path directory = file.toAbsolutePath().resolveSibling("");
         deleteAbandonedFiles(directory);
         boolean isComplete = false;
         while (!isComplete) {
-            isComplete = writePartialFile(directory, file, content);
+            isComplete = writePartialFile(directory, file, content, finalFile);
         }
         AtomicFiles.syncPath(directory);
     }
 
     /** Returns false, and writes nothing, if a concurrent backup has taken the file for abandoned before it was locked. */
-    private static boolean writePartialFile(Path directory, Path file, AtomicFiles.ContentWriter content)
-            throws IOException {
+    private static boolean writePartialFile(
+            Path directory, Path file, AtomicFiles.ContentWriter content, Supplier<Path> finalFile) throws IOException {
         Path partialFile = directory.resolve(PREFIX + UUID.randomUUID() + AtomicFiles.TEMPORARY_SUFFIX);
         partialFile.toFile().deleteOnExit();
         try (FileChannel channel = FileChannel.open(
@@ -55,7 +60,7 @@ final class PartialBackup {
                 return false;
             }
             writeContent(channel, file, content);
-            linkFile(file, partialFile);
+            linkFile(finalFile.get(), partialFile);
             return true;
         } finally {
             Files.deleteIfExists(partialFile);

@@ -48,7 +48,7 @@ final class UnverifiedRecords {
                         case PACK -> true;
                         case RUN -> isPlausible(record.getRun());
                         case SUMMARY -> record.getSummary().hasCatalog();
-                        case CONTENT_NOT_SET -> false;
+                        case REVOCATIONS, CONTENT_NOT_SET -> false;
                     };
         } catch (IOException | IllegalArgumentException e) {
             return false;

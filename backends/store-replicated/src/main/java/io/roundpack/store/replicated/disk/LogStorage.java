@@ -475,12 +475,14 @@ public final class LogStorage {
     }
 
     public Optional<Path> findLatestSnapshot() throws IOException {
-        return findLatestSnapshot(snapshotDirectory);
+        return Lists.reverse(listSnapshots(snapshotDirectory)).stream().findFirst();
     }
 
-    public static Optional<Path> findLatestSnapshot(Path snapshotDirectory) throws IOException {
+    /** Returns the snapshots, oldest first. */
+    public static List<Path> listSnapshots(Path snapshotDirectory) throws IOException {
         return listSnapshotFiles(snapshotDirectory, SimpleStateMachineStorage.SNAPSHOT_REGEX).stream()
-                .max(Comparator.comparingLong(LogStorage::parseSnapshotIndex));
+                .sorted(Comparator.comparingLong(LogStorage::parseSnapshotIndex))
+                .toList();
     }
 
     private static List<Path> listSnapshotFiles(Path snapshotDirectory, Pattern namePattern) throws IOException {

@@ -109,7 +109,12 @@ public final class PackFetcher {
             Result result = restorePacks(List.of(request), packObserver);
             if (!result.remaining().isEmpty()) {
                 store.getBlobs(runNumber).findPacks(id).forEach(packId -> store.checkPack(runNumber, packId));
-                throw result.errorByPeer().isEmpty() ? e : new IOException(e + "; " + result.describeErrors(), e);
+                if (!result.errorByPeer().isEmpty()) {
+                    throw new IOException(e + "; " + result.describeErrors(), e);
+                }
+                throw store.findSegmentError()
+                        .map(error -> BlobUnavailableException.forUnreadableBlob(id, "a segment", error))
+                        .orElse(e);
             }
             LOGGER.warn("Repaired from another master: {}", e.getMessage());
             return readLocalBlob(runNumber, id);

@@ -7,6 +7,7 @@ import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.RateLimiter;
 import io.roundpack.store.Pack;
 import io.roundpack.store.PackId;
+import io.roundpack.store.PackReadException;
 import io.roundpack.store.replicated.Quorum;
 import io.roundpack.store.replicated.catalog.CatalogState;
 import io.roundpack.store.replicated.membership.MasterExclusion;
@@ -20,6 +21,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -231,7 +233,10 @@ public final class PackMaintenance {
             for (FetchPackRequest request : result.remaining()) {
                 PackKey pack = PackKey.fromRequest(request);
                 deferredPacks.add(pack);
-                if (result.errorByPeer().isEmpty()) {
+                Optional<PackReadException> readError = store.checkPack(pack.runNumber(), pack.id());
+                if (readError.isPresent()) {
+                    repairError = String.valueOf(readError.get().getMessage());
+                } else if (result.errorByPeer().isEmpty() && !store.holdsPack(pack.runNumber(), pack.id())) {
                     node.getState().findRun(pack.runNumber()).ifPresent(run -> reportLoss(pack, run));
                 }
             }

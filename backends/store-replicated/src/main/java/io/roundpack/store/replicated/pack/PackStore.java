@@ -17,6 +17,7 @@ import io.roundpack.store.Pack;
 import io.roundpack.store.PackDirectory;
 import io.roundpack.store.PackId;
 import io.roundpack.store.PackLocation;
+import io.roundpack.store.PackReadException;
 import io.roundpack.store.replicated.disk.DataDirectory;
 import io.roundpack.store.replicated.pack.SegmentFile.NewEntry;
 import io.roundpack.store.replicated.pack.SegmentFile.StoredEntry;
@@ -68,6 +69,8 @@ public final class PackStore {
     private final Set<StoredEntry> deferredRepairs = ConcurrentHashMap.newKeySet();
 
     private final Set<Path> unreadableSegments = ConcurrentHashMap.newKeySet();
+    /** The unreadable segments whose last read has failed too. */
+    private final Map<Path, PackReadException> errorBySegment = new ConcurrentHashMap<>();
     /** The intact packs whose header was damaged at the start, by the hash of their index. Their segments are kept. */
     private final Map<BlobId, PackLocation> headerlessPacks = new ConcurrentHashMap<>();
 
@@ -150,6 +153,7 @@ public final class PackStore {
         } catch (IOException e) {
             LOGGER.error("Cannot read {}, so some of its packs may be missing: {}", segment, e.toString());
             unreadableSegments.add(segment);
+            errorBySegment.put(segment, new PackReadException(segment, e));
         }
         for (StoredEntry entry : entries) {
             // A second copy is a repair, or comes from a compaction that may have been torn.
@@ -217,6 +221,7 @@ public final class PackStore {
                 AtomicFiles.syncPath(segment);
             } catch (IOException e) {
                 LOGGER.debug("Cannot read {}: {}", segment, e.toString());
+                errorBySegment.put(segment, new PackReadException(segment, e));
                 continue;
             }
             for (StoredEntry entry : entries) {
@@ -228,7 +233,16 @@ public final class PackStore {
                     }
                 }
             }
+            // The first call can precede the first search for missing packs.
+            if (!missingPacks.isEmpty()) {
+                errorBySegment.remove(segment);
+            }
         }
+    }
+
+    /** Returns the error of a segment whose packs are not listed, and which may hold any missing pack. */
+    Optional<PackReadException> findSegmentError() {
+        return errorBySegment.values().stream().findAny();
     }
 
     /**
@@ -254,6 +268,7 @@ public final class PackStore {
     void releaseUnreadableSegments() {
         for (Path segment : listUnreadableSegments()) {
             unreadableSegments.remove(segment);
+            errorBySegment.remove(segment);
             table.addGarbageFile(segment);
         }
     }
@@ -276,13 +291,24 @@ public final class PackStore {
         return holdsPack(runNumber, id);
     }
 
-    /** Reads the pack if it is stored, and updates {@link #holdsPack}. A read error may have been transient. */
-    void checkPack(long runNumber, PackId id) {
-        table.findLocation(runNumber, id).ifPresent(location -> {
-            if (checkEntry(new StoredEntry(runNumber, id, location))) {
-                table.markIntact(runNumber, id);
-            }
-        });
+    /**
+     * Reads the pack if it is stored, and updates {@link #holdsPack}. A read error may have been transient.
+     *
+     * @return the error that leaves it unknown whether this master has an intact copy
+     */
+    @CanIgnoreReturnValue
+    Optional<PackReadException> checkPack(long runNumber, PackId id) {
+        Optional<PackLocation> location = table.findLocation(runNumber, id);
+        if (location.isEmpty()) {
+            return findSegmentError();
+        }
+        try {
+            readEntry(new StoredEntry(runNumber, id, location.get()));
+            table.markIntact(runNumber, id);
+            return Optional.empty();
+        } catch (IOException e) {
+            return e instanceof PackReadException error ? Optional.of(error) : Optional.empty();
+        }
     }
 
     /** Reads the packs of the files that something else has deleted or changed, and updates {@link #holdsPack}. */

@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Random;
 import java.util.concurrent.FutureTask;
@@ -138,9 +139,12 @@ class BackupTest extends ReplicaFixture {
         Files.writeString(directory.resolve(".roundpack-backup-killed.tmp"), "partial");
         Path otherFile = Files.writeString(directory.resolve(".other.tmp"), "other");
 
-        PartialBackup.createFile(directory.resolve("slow"), output -> {
-            var unused = cluster.downloadBackup(leader, directory.resolve("concurrent"));
-        });
+        PartialBackup.createFile(
+                directory.resolve("slow"),
+                output -> {
+                    var unused = cluster.downloadBackup(leader, directory.resolve("concurrent"));
+                },
+                () -> directory.resolve("slow"));
 
         assertThat(MoreFiles.listFiles(directory))
                 .containsExactlyInAnyOrder(otherFile, directory.resolve("slow"), directory.resolve("concurrent"));
@@ -252,6 +256,73 @@ class BackupTest extends ReplicaFixture {
         assertNoCommitIsLost();
     }
 
+    @Test
+    void damagedSnapshotCostsNothingWhileTheLogHasItsEntries() throws IOException {
+        startCluster(1);
+        while (listFiles(0, SNAPSHOTS).isEmpty()) {
+            commitRounds(1);
+        }
+        cluster.stopAll();
+        Damage.FLIPPED_BYTE.applyTo(listFiles(0, SNAPSHOTS));
+
+        assertIsRefused(cluster.getDirectory(0), /* allowsGaps= */ false);
+        restoreCluster(cluster.getDirectory(0), 1, /* allowsGaps= */ true);
+
+        assertNoCommitIsLost();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void damagedSnapshotCostsOnlyTheEntriesThatNoOtherFileHas(boolean hasEarlierSnapshot) throws IOException {
+        startCluster(1);
+        while (listFiles(0, SNAPSHOTS).isEmpty()) {
+            commitRounds(1);
+        }
+        Path earlierSnapshot = listFiles(0, SNAPSHOTS).get(0);
+        byte[] earlierContent = Files.readAllBytes(earlierSnapshot);
+        commitRounds(10 * SNAPSHOT_INTERVAL);
+        // The close must not apply to a run that lacks its last rounds, and the log must have the creation of the later
+        // run.
+        long lastIndex;
+        cluster.stopAll();
+        do {
+            cluster.startAll(StartMode.JOIN);
+            lastIndex = cluster.getStatus(cluster.waitForRecovery()).appliedIndex();
+            cluster.getCatalog(0).closeRun(RUN_ID, "optimal");
+            cluster.getCatalog(0).deleteRun("later");
+            createRun("later", createBlob("input"));
+            cluster.stopAll();
+        } while (readLogEntries(0).get(0).getIndex() > lastIndex);
+        Damage.FLIPPED_BYTE.applyTo(listFiles(0, SNAPSHOTS));
+        if (hasEarlierSnapshot) {
+            Files.write(earlierSnapshot, earlierContent);
+        }
+
+        assertIsRefused(cluster.getDirectory(0), /* allowsGaps= */ false);
+        restoreCluster(cluster.getDirectory(0), 1, /* allowsGaps= */ true);
+
+        RunCatalog catalog = cluster.getCatalog(cluster.waitForRecovery());
+        RunInfo laterRun = catalog.findRun("later").orElseThrow();
+        assertThat(catalog.openStore("later").readBlobs(laterRun.attachmentIds()))
+                .containsExactly(createBlob("input"));
+        assertThat(catalog.findRun(RUN_ID).map(RunInfo::isOpen))
+                .isEqualTo(hasEarlierSnapshot ? Optional.of(true) : Optional.empty());
+        if (hasEarlierSnapshot) {
+            List<Commit> commits = catalog.openStore(RUN_ID).listCommits(0);
+            assertThat(commits).isNotEmpty().isEqualTo(acknowledgedCommits.subList(0, commits.size()));
+        }
+    }
+
+    @Test
+    void restoreReportsRevocationsThatItCannotRead() throws IOException {
+        startCluster(1);
+        cluster.stopAll();
+        Files.createFile(cluster.getDirectory(0).resolve("revocations"));
+
+        assertThatThrownBy(() -> restoreCluster(cluster.getDirectory(0), 1, /* allowsGaps= */ false))
+                .hasMessageContaining("Revoked certificates may be accepted again");
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void incompleteBackupRestoresItsIntactRoundsOnlyOnRequest(boolean isFile) throws IOException {
@@ -261,8 +332,9 @@ class BackupTest extends ReplicaFixture {
         Damage.FLIPPED_BYTE.applyToPacks(List.of(listPacks(0).get(4)));
         assertThat(cluster.downloadBackup(0, getBackupFile()).gaps())
                 .containsExactly("Run run has only the first 2 of its 3 rounds.");
+        assertThat(getBackupFile()).doesNotExist();
         cluster.stopAll();
-        Path backup = isFile ? getBackupFile() : cluster.getDirectory(0);
+        Path backup = isFile ? root.resolve("cluster.backup.incomplete") : cluster.getDirectory(0);
 
         assertIsRefused(backup, /* allowsGaps= */ false);
         restoreCluster(backup, 1, /* allowsGaps= */ true);
