@@ -74,7 +74,8 @@ final class MoveDispatcher {
                             || (!isWindowTight && spreadOrder.awaitsDeparture(batch))
                             || (gate.isPresent() && !gate.get().allowsStart(batch)))) {
                 gate.ifPresent(order -> order.addBatch(batch, /* isWaiting= */ true));
-            } else if (!hasBegun && exceedsWindow(moves, now)) {
+            } else if (!hasBegun
+                    && exceedsWindow(moves, isWindowTight ? now : now.plus(spreadOrder.estimateDepartures(batch)))) {
                 obstacles.put(moves, WINDOW_OBSTACLE);
             } else if (!hasFreeSlots(moves)) {
                 obstacles.put(moves, "Other migrations use the links of its hosts.");

@@ -1,10 +1,12 @@
 package io.roundpack.apply;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
 import com.google.common.graph.Traverser;
 import io.roundpack.apply.MoveQueue.Batch;
 import io.roundpack.apply.MoveQueue.State;
 import io.roundpack.model.FailureDomain;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -30,6 +32,14 @@ final class SpreadOrder {
         return getDepartures(batch).stream()
                 .anyMatch(departure -> !Iterables.contains(
                         Traverser.forGraph(this::listAwaitedBatches).breadthFirst(departure), batch));
+    }
+
+    /** Returns the longest estimate of the departures that have to follow {@code batch} if it does not await them. */
+    Duration estimateDepartures(Batch batch) {
+        return getDepartures(batch).stream()
+                .flatMap(departure -> departure.moves.stream())
+                .map(PlannedMove::estimate)
+                .reduce(Duration.ZERO, Comparators::max);
     }
 
     private Iterable<Batch> listAwaitedBatches(Batch batch) {

@@ -2,13 +2,18 @@ package io.roundpack.apply;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.roundpack.api.SolveOptions;
 import io.roundpack.apply.SimulatedPlatform.Fate;
 import io.roundpack.drivers.Action;
 import io.roundpack.drivers.Action.Migration;
 import io.roundpack.formats.output.ApplyResult.Status;
+import io.roundpack.model.ScheduleLimits;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -76,6 +81,23 @@ class GroupRepairTest extends NightTestBase {
 
         assertThat(getDomain("web")).as(problems).isNotEqualTo(getDomain("db"));
         assertThat(problems.isEmpty()).as(problems).isEqualTo(fault.equals("none"));
+    }
+
+    @Test
+    void aSwapOfDomainsDoesNotBeginIfTheWindowCannotHoldIt() throws IOException, InterruptedException {
+        createReplicas();
+        platform.getHost("d").domain = "b";
+        platform.getVm("db").memory = 8;
+        solveNight(
+                Nights.INPUT,
+                new SolveOptions()
+                        .setScheduleLimits(
+                                new ScheduleLimits(Optional.empty(), OptionalInt.of(1), OptionalLong.of(125_000_000))));
+        // Each move is estimated at 158 s.
+        options.setWindow(Duration.ofSeconds(200));
+
+        assertThat(joinProblems(applyPlan())).contains(MoveDispatcher.WINDOW_OBSTACLE);
+        assertThat(platform.calls).isEmpty();
     }
 
     @ParameterizedTest

@@ -84,6 +84,25 @@ class KnownApplyIssueTest extends NightTestBase {
     }
 
     @Test
+    void aSwapOfDomainsThatFailsHalfwayViolatesNoSpreadGroup() throws IOException, InterruptedException {
+        platform.addHost("c").domain = "a";
+        platform.addHost("d").domain = "b";
+        List.of("c", "d").forEach(name -> platform.getHost(name).labels = "role=db");
+        platform.getHost("a").labels = "role=web";
+        platform.getVm("web").requiredLabels = "role=web";
+        platform.addVm("db", "c", 4).requiredLabels = "role=db";
+        List.of("web", "db").forEach(id -> platform.getVm(id).spreadGroup = "replicas");
+        List.of("b", "c").forEach(name -> platform.getHost(name).isEnabled = false);
+        solveNight();
+        platform.fates = action -> platform.calls.size() == 1 ? Fate.SUCCEED : Fate.FAIL;
+        options.setMaxReplans(0);
+
+        String problems = joinProblems(applyPlan());
+
+        expectFailure(() -> assertThat(problems).doesNotContain("has several VMs"), "spread_group");
+    }
+
+    @Test
     void theWindowAllowsForTheBootOfAHost() throws IOException, InterruptedException {
         platform.getHost("b").isEnabled = false;
         platform.getVm("base").memory = 60;
