@@ -46,6 +46,7 @@ final class JobMonitor {
     private final Duration rampUpTime;
 
     private final AttemptTracker tracker;
+    private final HungElements hungElements;
     private final Stopwatch stopwatch = Stopwatch.createStarted();
     private final Set<ElementId> reportedFailures = new HashSet<>();
     private final Set<String> timedOutArrays = new HashSet<>();
@@ -85,10 +86,16 @@ final class JobMonitor {
         this.queryInterval = queryInterval;
         rampUpTime = Comparators.max(queryInterval, CapacityEstimate.findLongestDuration(job.tasks()));
         tracker = new AttemptTracker(job.tasks(), nodeFaults);
+        hungElements = new HungElements(nodeFaults);
     }
 
     void cancelJob() {
         cancelled = true;
+    }
+
+    /** Call it on the thread of {@link #runJob}. */
+    boolean hasHungElements() {
+        return !hungElements.listNodes(stopwatch.elapsed()).isEmpty();
     }
 
     SlurmJobResult runJob() throws IOException, InterruptedException {
@@ -161,10 +168,12 @@ final class JobMonitor {
         for (Claim claim : directory.listClaims()) {
             if (tracker.recordClaim(claim, stopwatch.elapsed())) {
                 unusedArrays.recordClaim(claim.element());
+                hungElements.recordClaim(claim.element(), stopwatch.elapsed());
             }
         }
         for (Claim claim : directory.listFinishedClaims()) {
             if (!tracker.hasOutput(claim)) {
+                hungElements.recordClaim(claim.element(), stopwatch.elapsed());
                 tracker.recordOutput(
                         claim, directory.readOutput(claim), directory.readNode(claim.element()), stopwatch.elapsed());
             }
@@ -229,6 +238,7 @@ final class JobMonitor {
         }
         tracker.recordElements(elements, stopwatch.elapsed());
         unusedArrays.recordElements(elements);
+        hungElements.recordElements(elements, stopwatch.elapsed());
         elements.forEach((element, status) -> {
             if (status.hasFailed() && reportedFailures.add(element)) {
                 LOGGER.warn("{}", describeElement(element));
@@ -394,9 +404,11 @@ final class JobMonitor {
 
     /** Slurm keeps starting elements on a hung node until it notices. */
     private List<String> listStragglerNodes() {
-        return tracker.listStragglers(stopwatch.elapsed()).stream()
-                .map(element ->
-                        elements.getOrDefault(element, ElementStatus.UNLISTED).nodes())
+        return Stream.concat(
+                        tracker.listStragglers(stopwatch.elapsed()).stream()
+                                .map(element -> elements.getOrDefault(element, ElementStatus.UNLISTED)
+                                        .nodes()),
+                        hungElements.listNodes(stopwatch.elapsed()).stream())
                 .filter(nodes -> !nodes.isEmpty())
                 .toList();
     }

@@ -26,6 +26,11 @@ final class NodeFaults {
         }
     }
 
+    /** Records an element that has hung. Each costs so much time that one makes its node a suspect. */
+    void recordHang(String node) {
+        faultCountByNode.merge(node, AttemptPolicy.MAX_FAILURE_COUNT, Integer::sum);
+    }
+
     void recordSuccess(String node) {
         faultCountByNode.remove(node);
     }

@@ -106,6 +106,7 @@ public final class SlurmBackend implements BatchBackend, Closeable {
             SlurmJobResult slurmResult = monitor.runJob();
             JobResult result = slurmResult.result();
             hasBusyElements = result.status() != JobResult.Status.COMPLETE
+                    || monitor.hasHungElements()
                     || result.attempts().stream().anyMatch(attempt -> attempt.outcome() != Attempt.Outcome.SUCCEEDED);
             return slurmResult;
         } catch (IOException e) {

@@ -442,6 +442,24 @@ class SlurmBackendTest {
         }
     }
 
+    @Test
+    void nodeOnWhichElementsHangBeforeAClaimIsAvoidedInThisJobAndTheNext() throws Exception {
+        List<String> command = new ArrayList<>(List.of(
+                "sh",
+                "-c",
+                "[ \"$SLURMD_NODENAME\" != compute ] || { mktemp -p \"$0\"; exec sleep 600; }; exec \"$@\"",
+                signalDirectory.toString()));
+        command.addAll(ECHO_COMMAND);
+        try (SlurmBackend backend = createBackend(command, "--partition=pair")) {
+            Job job = createJob(1, LONG_LIMIT.multipliedBy(2), "echo:a");
+
+            assertThat(backend.runJob(job).status()).isEqualTo(Status.COMPLETE);
+            assertThat(backend.runJob(job).status()).isEqualTo(Status.COMPLETE);
+
+            assertThat(MoreFiles.listFiles(signalDirectory)).hasSize(1);
+        }
+    }
+
     /** The first four attempts fail, as in a short outage of a file system, and another job fills the other node. */
     @Test
     void suspectIsUsedAgainIfNoOtherNodeBecomesFree() throws Exception {
