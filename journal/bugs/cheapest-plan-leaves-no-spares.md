@@ -15,8 +15,8 @@ Every search for a plan selects hosts by their cost, and none limited their numb
 If no plan leaves the spares, `SpareSearch` repairs the placement on as many hosts as may run VMs, and bisects on how many of them are the largest ones. It finds the cost 560 of that example.
 The bound still ignores the spares, so the result has a gap.
 
-A model then showed the same symptom with `--tolerate-failures 1`, which is open. `SpareSearch` ignores the failure rules, and no search that knows them limits the number of hosts.
+A model then showed the same symptom with `--tolerate-failures 1`, because the repair for the failure rules selected its hosts by cost again. `RuleGate` now makes the same bisection with that repair.
 
 ## Test
 
-`CostRunTest.cheapestPlanLeavesTheSpares`. `cheapestPlanThatToleratesAFailureLeavesTheSpares` is expected to fail.
+`CostRunTest.cheapestPlanLeavesTheSpares`and `cheapestPlanThatToleratesAFailureLeavesTheSpares`.

@@ -157,7 +157,9 @@ def add_stopped_vms(directory: Path, instance: dict) -> list[list[str]]:
         scaled = [math.ceil(demand * each["scale"]) for demand, each in zip(row["demands"], instance["resources"])]
         is_equal = (row["kind"], row["host"], scaled) == ("stopped", vm["current_host"], vm["demands"])
         is_equal &= compute_exact_loads(instance["resources"], [vm]) == row["demands"]
-        is_equal &= bool(vm.get("pinned")) or (list_groups(vm) == list_groups(row) and not row.get("pinned"))
+        keeps_domain = rules.get_domain(target or row["host"]) == rules.get_domain(row["host"])
+        expected = dict(row, spread_groups=vm.get("spread_groups", [])) if keeps_domain else row
+        is_equal &= bool(vm.get("pinned")) or (list_groups(vm) == list_groups(expected) and not row.get("pinned"))
         check_condition(is_equal, f"the stopped VM {row['name']!r} differs from its row")
         if target:
             rules.check_accepted(row, target)

@@ -3,6 +3,7 @@ package io.roundpack.result;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.MapMaker;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.roundpack.engine.CommittedRun;
@@ -173,6 +174,7 @@ public final class ResultFiles {
         FormattedFiles files = preparedFiles.get(staged.delivered().record());
         RunResult result = restated.delivered().result();
         if (files != null) {
+            // The publishing thread formats another report, because an abandoned result may occupy the pool.
             boolean hasSameReport =
                     result.stop().reason() == staged.delivered().result().stop().reason();
             preparedFiles.put(
@@ -182,7 +184,9 @@ public final class ResultFiles {
                             files.schedule(),
                             files.rootPrices(),
                             describeResult(restated.delivered(), files.tables()),
-                            hasSameReport ? files.report() : startReport(result, readRootCertificate(result))));
+                            hasSameReport
+                                    ? files.report()
+                                    : Suppliers.memoize(createReportStep(result, readRootCertificate(result))::get)));
         }
         return restated;
     }
@@ -207,7 +211,8 @@ public final class ResultFiles {
         RunResult result = delivered.result();
         Plan plan = result.plan();
         NodeCertificate rootCertificate = readRootCertificate(result);
-        Supplier<byte[]> report = startReport(result, rootCertificate);
+        Supplier<byte[]> report =
+                ParallelSteps.startStep(plan.getWorkload(), createReportStep(result, rootCertificate));
         Supplier<byte[]> rootPrices = ParallelSteps.startStep(
                 plan.getWorkload(),
                 () -> RootPrices.formatCertificate(plan.getWorkload().getInstance(), rootCertificate));
@@ -268,13 +273,13 @@ public final class ResultFiles {
         return tables;
     }
 
-    private Supplier<byte[]> startReport(RunResult result, NodeCertificate rootCertificate) {
+    private Supplier<byte[]> createReportStep(RunResult result, NodeCertificate rootCertificate) {
         String runId = directory.getRunFile().getDefinition().getRunId();
         List<RoundReport> rounds = directory
                 .getRoundLog()
                 .getReports()
                 .subList(0, result.lastRound().round() + 1);
-        return ParallelSteps.startStep(result.plan().getWorkload(), () -> {
+        return () -> {
             try {
                 return reportFormatter.formatReport(RunReports.createReport(
                         runId,
@@ -289,6 +294,6 @@ public final class ResultFiles {
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
-        });
+        };
     }
 }

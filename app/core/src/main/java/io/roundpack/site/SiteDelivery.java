@@ -152,14 +152,16 @@ public final class SiteDelivery {
         }
     }
 
-    /** Publishes the result of one cluster at once, unless the totals still describe its earlier one. */
+    /** Publishes the result of one cluster at once, unless the totals describe its earlier one or may select another. */
     public void recordResult(int cluster, Delivery delivery) throws IOException {
         finishedResults.put(cluster, delivery.delivered());
         if (delivery.refutesBound()) {
             // No file may state a refuted bound while the other clusters still search, or after they fail.
             directory.invalidateTotals();
         }
-        if (!hadTotals || delivery.refutesBound() || !ResultFiles.hasHadResult(runPaths.get(cluster))) {
+        // Each cluster's own plan may use the whole limit on moves, which only the totals divide.
+        boolean isFinal = directory.getIndex().limits().maxMoves().isEmpty();
+        if (delivery.refutesBound() || (isFinal && (!hadTotals || !ResultFiles.hasHadResult(runPaths.get(cluster))))) {
             try (CpuPermit unused = CpuPermit.acquire(getRunDirectory(cluster), delivery.reported())) {
                 getResultFiles(cluster).publishResult(delivery);
             }

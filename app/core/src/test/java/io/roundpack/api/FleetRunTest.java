@@ -124,6 +124,33 @@ class FleetRunTest {
     }
 
     @Test
+    void noClusterHasAPlanBeforeTheTotalsDivideTheLimitOnMoves() throws Exception {
+        List<Workload> workloads = WorkloadReader.readFleet(
+                Files.writeString(
+                        parent.resolve("vms.csv"),
+                        "name,cpu,cluster,current_host\na,1,x,h1\nb,1,x,h2\nc,1,y,h3\nd,1,y,h4\n"),
+                InputOptions.forHost(Map.of("cpu", "10")));
+        FleetRun.create(
+                        workloads,
+                        directory,
+                        new SolveOptions().setWorkerCount(1).setMaxMoves(1))
+                .close();
+        // The command then ends after the first cluster's result, as if it were killed.
+        Path runFile = directory.resolve("clusters/2-y/run.pb");
+        Path moved = Files.move(runFile, parent.resolve("run.pb"));
+        try (FleetRun fleet = FleetRun.open(directory, new SolveOptions())) {
+            assertThatThrownBy(() -> fleet.solve(cluster -> round -> {})).isInstanceOf(IOException.class);
+        }
+
+        assertThat(getFirstRunDirectory().resolve("migrations.csv")).doesNotExist();
+
+        Files.move(moved, runFile);
+        try (FleetRun fleet = FleetRun.open(directory, new SolveOptions())) {
+            assertThat(fleet.solve(cluster -> round -> {}).countMoves()).isOne();
+        }
+    }
+
+    @Test
     void aFetchRestoresTheMissingResultFileOfALocalRun() throws Exception {
         solveFleet();
         Path file = getFirstRunDirectory().resolve("result.json");

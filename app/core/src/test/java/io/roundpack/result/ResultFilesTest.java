@@ -1,17 +1,21 @@
 package io.roundpack.result;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roundpack.api.Run;
 import io.roundpack.api.SolveOptions;
+import io.roundpack.engine.StopReason;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.Workload;
 import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.output.DirectoryStatus;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.RunResult;
+import io.roundpack.output.Stop;
 import io.roundpack.output.proto.RunFile;
+import io.roundpack.report.ReportHtml;
 import io.roundpack.store.DirectoryRunStore;
 import io.roundpack.verifier.VerificationException;
 import io.roundpack.verifier.ledger.LedgerAudit;
@@ -21,6 +25,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -61,6 +67,38 @@ class ResultFilesTest {
 
         assertThat(auditFiles().plan().getHostCount()).isEqualTo(2);
         assertThat(directory.resolve("report.html")).doesNotExist();
+    }
+
+    /** An abandoned result may occupy the pool that formats the reports of large runs. */
+    @Test
+    void theReportOfARestatedResultNeedsNoOtherThread(@TempDir Path parent) throws Exception {
+        Workload large = WorkloadReader.readWorkload(
+                Files.writeString(
+                        parent.resolve("large.csv"),
+                        IntStream.range(0, 5000)
+                                .mapToObj("vm%d,1\n"::formatted)
+                                .collect(joining("", "name,cpu\n", ""))),
+                InputOptions.forHost(Map.of("cpu", "100")));
+        Path path = parent.resolve("large");
+        try (Run run = Run.create(large, path, new SolveOptions().setWorkerCount(1))) {
+            run.solve(round -> {});
+        }
+        AtomicReference<Thread> formattingThread = new AtomicReference<>();
+
+        try (OutputDirectory output = OutputDirectory.openRun(path, OutputDirectory.readRunFile(path))) {
+            ResultFiles files = new ResultFiles(output, report -> {
+                formattingThread.set(Thread.currentThread());
+                return ReportHtml.formatReport(report);
+            });
+            DeliveredResult staged =
+                    new ResultBuilder(output, large).readResult().orElseThrow();
+            DeliveredResult restated = new DeliveredResult(
+                    staged.record().toBuilder().setIndex(2).build(),
+                    staged.result().withStop(new Stop(StopReason.DEADLINE)));
+            files.publishResult(files.restateFiles(files.prepareFiles(Delivery.of(staged)), Delivery.of(restated)));
+        }
+
+        assertThat(formattingThread).hasValue(Thread.currentThread());
     }
 
     @Test

@@ -5,6 +5,7 @@ import io.roundpack.migration.order.MoveSearch;
 import io.roundpack.migration.proto.Obstacle;
 import io.roundpack.migration.proto.PlanRecord;
 import io.roundpack.migration.search.DirectEvacuation;
+import io.roundpack.migration.search.PlacementRepair;
 import io.roundpack.search.WorkBudget;
 import java.util.Collections;
 import java.util.Optional;
@@ -47,7 +48,8 @@ record ExecutableSearch(Findings findings, int minHostCount) {
         if (findLastBlockedHostCount() < minHostCount) {
             return;
         }
-        new SpareSearch(findings).searchPlans(sliceBudget(budget, 0.5));
+        new SpareSearch(migrationInstance, this::repairOnHosts)
+                .searchPlans(findings.getPlans(), sliceBudget(budget, 0.5));
         if (!isFirst
                 && findFirstExecutablePlan()
                         .filter(plan -> plan.getMovesCount() > 0)
@@ -63,6 +65,17 @@ record ExecutableSearch(Findings findings, int minHostCount) {
         if (searchesMoves) {
             searchMoves(migrationInstance, budget);
         }
+    }
+
+    private boolean repairOnHosts(int[] hosts, WorkBudget budget) {
+        Optional<int[]> placement = PlacementRepair.repairPlacement(
+                findings.migrationInstance,
+                hosts,
+                0,
+                findings.random,
+                budget.createSlice(budget.getRemaining() * 3 / 4));
+        placement.ifPresent(hostByItem -> findings.orderMoves(hostByItem, budget));
+        return placement.isPresent();
     }
 
     private void searchMoves(MigrationInstance migrationInstance, WorkBudget budget) {

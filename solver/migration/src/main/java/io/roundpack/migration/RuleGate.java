@@ -140,6 +140,8 @@ final class RuleGate {
         if (plans.plans().isEmpty()) {
             ensurePlan(budget);
         }
+        new SpareSearch(migrationInstance, this::repairOnHosts)
+                .searchPlans(plans, budget.createSlice(budget.getRemaining() / 2));
         long attemptWork = budget.getRemaining() / BLOCKED_ATTEMPT_COUNT;
         int existingCost = IntStream.range(0, getRules().getListedCount())
                 .filter(getRules()::acceptsItems)
@@ -157,6 +159,25 @@ final class RuleGate {
                     incumbentObjective + (isBlocked && attempt == 0 ? range : random.nextInt(range + 1)),
                     budget.createSlice(attemptWork));
         }
+    }
+
+    /** Unlike {@link #repairPlacement}, this keeps {@code hosts}, whatever they cost. */
+    private boolean repairOnHosts(int[] hosts, WorkBudget budget) {
+        HostAssignment current = new HostAssignment(migrationInstance.copyOrigins(), new int[0]);
+        Optional<HostAssignment> repaired = Optional.empty();
+        for (int attempt = 0;
+                attempt < BLOCKED_ATTEMPT_COUNT && repaired.isEmpty() && !budget.isExhausted();
+                attempt++) {
+            repaired = RuleRepair.repairAssignment(
+                    model,
+                    current,
+                    hosts,
+                    RuleRepair.Weights.drawWeights(MOVE_WEIGHT * random.nextDouble(), random),
+                    random,
+                    budget.createSlice(budget.getRemaining() / 2));
+        }
+        repaired.ifPresent(assignment -> orderMoves(assignment, budget));
+        return repaired.isPresent();
     }
 
     private void repairCurrentPlacement(int objective, WorkBudget budget) {

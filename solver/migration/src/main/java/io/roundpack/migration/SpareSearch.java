@@ -3,11 +3,9 @@ package io.roundpack.migration;
 import io.roundpack.migration.instance.HostTable;
 import io.roundpack.migration.instance.MigrationInstance;
 import io.roundpack.migration.proto.Obstacle;
-import io.roundpack.migration.search.PlacementRepair;
 import io.roundpack.model.Instance;
 import io.roundpack.search.WorkBudget;
 import java.util.Arrays;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -15,10 +13,13 @@ import java.util.stream.Stream;
  * Searches for a plan that leaves the spare hosts while a cost is minimized. The cheapest placements may take too many small hosts, so this
  * bisects on how many of the largest hosts replace them.
  */
-record SpareSearch(Findings findings) {
+record SpareSearch(MigrationInstance migrationInstance, Repair repair) {
+    interface Repair {
+        /** Adds a plan on {@code hosts}, and returns whether it has found one within {@code budget}. */
+        boolean addPlan(int[] hosts, WorkBudget budget);
+    }
     /** Does nothing unless spares are needed beside costs, and every known plan has an obstacle. */
-    void searchPlans(WorkBudget budget) {
-        MigrationInstance migrationInstance = findings.migrationInstance;
+    void searchPlans(PlanSet plans, WorkBudget budget) {
         HostTable table = migrationInstance.getHosts();
         int spareCount = migrationInstance.getRecord().getGoal().getSpareHostCount();
         int hostCount = table.countExistingHosts() - spareCount;
@@ -31,7 +32,7 @@ record SpareSearch(Findings findings) {
                 .toArray();
         if (spareCount == 0
                 || hostCount < Math.max(1, requiredHosts.length)
-                || findings.getPlans().plans().stream().anyMatch(plan -> plan.getObstacle() == Obstacle.NO_OBSTACLE)) {
+                || plans.plans().stream().anyMatch(plan -> plan.getObstacle() == Obstacle.NO_OBSTACLE)) {
             return;
         }
         int[] bySize = table.rankHosts(table.getListedCount(), this::computeSize);
@@ -44,10 +45,7 @@ record SpareSearch(Findings findings) {
                     .distinct()
                     .limit(hostCount)
                     .toArray();
-            Optional<int[]> placement = PlacementRepair.repairPlacement(
-                    migrationInstance, hosts, 0, findings.random, budget.createSlice(budget.getRemaining() / 5));
-            if (placement.isPresent()) {
-                findings.orderMoves(placement.get(), budget);
+            if (repair.addPlan(hosts, budget.createSlice(budget.getRemaining() / 5))) {
                 high = largeCount - 1;
             } else {
                 low = largeCount + 1;
@@ -57,8 +55,8 @@ record SpareSearch(Findings findings) {
 
     /** Returns the sum of the host's shares of the largest capacities. */
     private double computeSize(int host) {
-        Instance instance = findings.migrationInstance.getInstance();
-        long[] capacities = findings.migrationInstance.getHosts().getCapacities(host);
+        Instance instance = migrationInstance.getInstance();
+        long[] capacities = migrationInstance.getHosts().getCapacities(host);
         return IntStream.range(0, capacities.length)
                 .mapToDouble(dimension -> (double) capacities[dimension] / instance.getCapacity(dimension))
                 .sum();

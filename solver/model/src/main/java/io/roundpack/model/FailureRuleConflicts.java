@@ -89,7 +89,7 @@ final class FailureRuleConflicts {
         return problems;
     }
 
-    /** The search does not see a member that runs outside the placement, so no other member may have a choice. */
+    /** The search does not see a member that runs outside the placement, so no other member may have a choice. A pinned one has none. */
     private void checkUnplannedMembers(
             List<UnplannedVm> unplannedVms, SetMultimap<String, Integer> itemsByGroup, List<String> problems) {
         Map<String, String> domainByHost = new HashMap<>();
@@ -98,7 +98,8 @@ final class FailureRuleConflicts {
             String domain = domainByHost.getOrDefault(vm.host(), "");
             for (String group : vm.kind() == UnplannedVm.Kind.STOPPED ? Set.<String>of() : vm.spreadGroups()) {
                 itemsByGroup.get(group).stream()
-                        .filter(item -> !listSpreadMembers(item, group).stream().allMatch(Vm::isStopped))
+                        .filter(item -> !listSpreadMembers(item, group).stream()
+                                .allMatch(member -> member.isStopped() || member.pinned()))
                         .filter(item -> domain.isEmpty()
                                 || conflicts.listCandidates(item).stream()
                                         .anyMatch(host ->

@@ -2,8 +2,11 @@ package io.roundpack.model;
 
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -21,15 +24,18 @@ final class StoppedVmSelection {
     /** Tests whether the rules of some input VMs and some stopped ones have no contradiction. */
     private final BiPredicate<List<Vm>, List<Vm>> isConsistent;
 
-    private final List<Vm> inputVms;
     private final Map<UnplannedVm, Vm> pinnedVariants = new IdentityHashMap<>();
     /** A union-find forest of the group names. Groups of different kinds with one name only enlarge a test. */
     private final Map<String, String> parents = new HashMap<>();
 
     private final List<Vm> selectedVms = new ArrayList<>();
 
-    private StoppedVmSelection(List<Vm> inputVms, BiPredicate<List<Vm>, List<Vm>> isConsistent) {
-        this.inputVms = inputVms;
+    /** The input VMs and the selected ones, by their component, if any, and by the host to which they are pinned. */
+    private final ListMultimap<String, Vm> vmsByComponent = ArrayListMultimap.create();
+
+    private final ListMultimap<String, Vm> vmsByPinnedHost = ArrayListMultimap.create();
+
+    private StoppedVmSelection(BiPredicate<List<Vm>, List<Vm>> isConsistent) {
         this.isConsistent = isConsistent;
     }
 
@@ -40,9 +46,10 @@ final class StoppedVmSelection {
      */
     static List<Vm> selectVms(
             List<Vm> inputVms, List<Vm> stoppedVms, List<Vm> variants, BiPredicate<List<Vm>, List<Vm>> isConsistent) {
-        StoppedVmSelection selection = new StoppedVmSelection(inputVms, isConsistent);
+        StoppedVmSelection selection = new StoppedVmSelection(isConsistent);
         variants.forEach(vm -> selection.pinnedVariants.put(vm.stoppedRow(), vm));
         Stream.concat(inputVms.stream(), stoppedVms.stream()).forEach(selection::joinGroups);
+        inputVms.forEach(selection::indexVm);
         Set<Vm> violatingVms = Sets.newIdentityHashSet();
         stoppedVms.stream()
                 .filter(vm -> !vm.equals(selection.pinnedVariants.get(vm.stoppedRow())))
@@ -110,23 +117,35 @@ final class StoppedVmSelection {
 
     /** Selects {@code vms} if they are consistent. The VMs that are pinned to a host share its capacity, so a test has those too. */
     private boolean tryVms(List<Vm> vms) {
-        Set<String> components = vms.stream()
-                .map(this::findComponent)
-                .filter(name -> !name.isEmpty())
-                .collect(toSet());
-        boolean isSelected = isConsistent.test(
-                selectRelatedVms(inputVms, components),
-                Stream.concat(selectRelatedVms(selectedVms, components).stream(), vms.stream())
-                        .toList());
+        Set<Vm> related = Sets.newIdentityHashSet();
+        related.addAll(vms);
+        vms.stream().map(this::findComponent).distinct().forEach(name -> related.addAll(vmsByComponent.get(name)));
+        related.stream()
+                .filter(Vm::pinned)
+                .map(Vm::currentHost)
+                .collect(toSet())
+                .forEach(host -> related.addAll(vmsByPinnedHost.get(host)));
+        boolean isSelected = isConsistent.test(sortVms(related, false), sortVms(related, true));
         if (isSelected) {
             selectedVms.addAll(vms);
+            vms.forEach(this::indexVm);
         }
         return isSelected;
     }
 
-    private List<Vm> selectRelatedVms(List<Vm> vms, Set<String> components) {
+    private static List<Vm> sortVms(Collection<Vm> vms, boolean isStopped) {
         return vms.stream()
-                .filter(vm -> vm.pinned() || components.contains(findComponent(vm)))
+                .filter(vm -> vm.isStopped() == isStopped)
+                .sorted(Comparator.comparingInt(Vm::row).thenComparing(Vm::name))
                 .toList();
+    }
+
+    private void indexVm(Vm vm) {
+        if (!listGroups(vm).isEmpty()) {
+            vmsByComponent.put(findComponent(vm), vm);
+        }
+        if (vm.pinned()) {
+            vmsByPinnedHost.put(vm.currentHost(), vm);
+        }
     }
 }

@@ -2,17 +2,20 @@ package io.roundpack.model;
 
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultimap;
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.SetMultimap;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -25,9 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class StoppedVms {
     /** What becomes of a stopped VM that violates a group on its current host. */
     enum ViolationPolicy {
-        /** The plan repairs the violation, unless the group has more members than there are hosts or failure domains. */
+        /** The plan repairs the violation, unless the group has more members than they have hosts or failure domains. */
         REPAIR,
-        /** The VM is pinned, without that group. */
+        /** The VM loses that group. It is pinned, or evacuated within its failure domain. */
         PIN
     }
 
@@ -44,9 +47,12 @@ final class StoppedVms {
     private final HostSizes sizes;
     private final ViolationPolicy policy;
     private final int[] openHosts;
-    private final long domainCount;
+
     private final Set<String> names = new HashSet<>();
-    private final Multiset<Group> memberCounts = HashMultiset.create();
+    /** For each member, whether it may end on the host with an index. */
+    private final ListMultimap<Group, IntPredicate> membersByGroup = ArrayListMultimap.create();
+
+    private final Map<Group, Boolean> isOversizeByGroup = new HashMap<>();
     /** The hosts, or for a spread group the failure domains, of the running members and of the stopped ones so far. */
     private final SetMultimap<Group, Object> locationsByGroup = HashMultimap.create();
 
@@ -66,10 +72,6 @@ final class StoppedVms {
         openHosts = IntStream.range(0, hosts.size())
                 .filter(host -> hosts.get(host).acceptsVms())
                 .toArray();
-        domainCount = IntStream.of(openHosts)
-                .mapToObj(host -> hosts.get(host).getDomain())
-                .distinct()
-                .count();
     }
 
     /** Returns a VM for each stopped row that a plan can place, in the order of {@code rows}. */
@@ -86,7 +88,7 @@ final class StoppedVms {
 
         List<UnplannedVm> movableRows =
                 rows.stream().filter(builder::isPlaceable).toList();
-        movableRows.forEach(row -> builder.memberCounts.addAll(listGroups(row)));
+        movableRows.forEach(builder::addStoppedRow);
         return movableRows.stream()
                 .flatMap(row -> builder.createVm(row).stream())
                 .toList();
@@ -95,11 +97,22 @@ final class StoppedVms {
     private void addInputVm(Vm vm) {
         names.add(vm.name());
         for (Group group : listGroups(vm.affinityGroup(), vm.antiAffinityGroups(), vm.spreadGroups())) {
-            memberCounts.add(group);
+            membersByGroup.put(
+                    group,
+                    host -> vm.pinned()
+                            ? hosts.get(host).name().equals(vm.currentHost())
+                            : hosts.get(host).meetsRules(vm.requiredLabels(), vm.allowedHosts()));
             if (vm.currentHost() != null) {
                 locationsByGroup.put(group, getLocation(group, getHost(vm.currentHost())));
             }
         }
+    }
+
+    private void addStoppedRow(UnplannedVm row) {
+        int ownHost = sizes.findHostIndex(row.host());
+        listGroups(row)
+                .forEach(group ->
+                        membersByGroup.put(group, host -> host == ownHost || (!row.pinned() && acceptsVm(row, host))));
     }
 
     /** Returns whether a plan can move a stopped VM from {@code host}. */
@@ -180,7 +193,12 @@ final class StoppedVms {
         Set<Group> droppedGroups = groups.stream()
                 .filter(group -> isViolated(group, host) && (policy == ViolationPolicy.PIN || isOversize(group)))
                 .collect(toSet());
-        boolean isPinned = row.pinned() || !droppedGroups.isEmpty();
+        // Within its failure domain, a move changes nothing for its spread groups.
+        boolean isEvacuated = host.state() == Host.State.MAINTENANCE
+                && !droppedGroups.isEmpty()
+                && droppedGroups.stream().allMatch(group -> group.kind == GroupKind.SPREAD)
+                && !listAllowedHosts(row, true).equals(Set.of(row.host()));
+        boolean isPinned = row.pinned() || (!droppedGroups.isEmpty() && !isEvacuated);
         if (isPinned && (host.state() != Host.State.ON || !hasStorage(row, sizes.findHostIndex(row.host())))) {
             return Optional.empty();
         }
@@ -196,7 +214,8 @@ final class StoppedVms {
                 .filter(group -> !isViolated(group, host))
                 .forEach(group -> locationsByGroup.put(group, getLocation(group, host)));
         Predicate<Group> isKept = group -> !droppedGroups.contains(group);
-        boolean hasOwnHostSet = (host.acceptsVms() && !host.meetsRules(row.requiredLabels(), row.allowedHosts()))
+        boolean hasOwnHostSet = isEvacuated
+                || (host.acceptsVms() && !host.meetsRules(row.requiredLabels(), row.allowedHosts()))
                 || fixedPartners.hasPartner(row.antiAffinityGroups(), row.spreadGroups());
         return Optional.of(new Vm(
                 names.add(row.name()) ? row.name() : row.name() + " (row " + row.row() + ")",
@@ -212,7 +231,7 @@ final class StoppedVms {
                 isPinned,
                 source.roundedResources().isEmpty() ? List.of() : row.demands(),
                 hasOwnHostSet ? Set.of() : row.requiredLabels(),
-                hasOwnHostSet ? listAllowedHosts(row) : row.allowedHosts(),
+                hasOwnHostSet ? listAllowedHosts(row, isEvacuated) : row.allowedHosts(),
                 selectNames(groups, GroupKind.SPREAD, isKept).collect(toSet()),
                 row.id(),
                 Set.of(),
@@ -231,19 +250,28 @@ final class StoppedVms {
     }
 
     private boolean isOversize(Group group) {
-        return switch (group.kind) {
-            case AFFINITY -> false;
-            case ANTI_AFFINITY -> memberCounts.count(group) > openHosts.length;
-            case SPREAD -> memberCounts.count(group) > domainCount;
-        };
+        List<IntPredicate> members = membersByGroup.get(group);
+        return group.kind != GroupKind.AFFINITY
+                && isOversizeByGroup.computeIfAbsent(
+                        group,
+                        unused -> IntStream.of(openHosts)
+                                        .filter(host -> members.stream().anyMatch(member -> member.test(host)))
+                                        .mapToObj(host -> getLocation(group, hosts.get(host)))
+                                        .distinct()
+                                        .limit(members.size())
+                                        .count()
+                                < members.size());
     }
 
     /** A stopped VM may stay on a host that its rules bar. Unknown names remain, so that they are reported. */
-    private Set<String> listAllowedHosts(UnplannedVm row) {
+    private Set<String> listAllowedHosts(UnplannedVm row, boolean keepsDomain) {
+        Object ownDomain = getHost(row.host()).getDomain();
         return Stream.of(
                         Stream.of(row.host()),
                         IntStream.of(openHosts)
-                                .filter(host -> acceptsVm(row, host))
+                                .filter(host -> acceptsVm(row, host)
+                                        && (!keepsDomain
+                                                || hosts.get(host).getDomain().equals(ownDomain)))
                                 .mapToObj(host -> hosts.get(host).name()),
                         row.allowedHosts().stream().filter(name -> sizes.findHostIndex(name) == Workload.NO_HOST))
                 .flatMap(stream -> stream)

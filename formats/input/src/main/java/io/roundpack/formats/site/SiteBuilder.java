@@ -101,6 +101,9 @@ public record SiteBuilder(
                             "cluster " + quoteText(cluster.orElse(""))
                                     + " has no host. Check its name, and list its hosts with --hosts.");
                 }
+                if (names.size() > 1) {
+                    checkRestartHost(source.withCluster(cluster.orElse(null), 1, List.of(), List.of()), hostNames, vms);
+                }
                 spreadGroups.checkCluster(cluster);
                 HostLabelKeys.checkCluster(listedHosts, undeclaredLabelKeys);
                 List<UnplannedVm> hostVms = hostNames.stream()
@@ -157,6 +160,18 @@ public record SiteBuilder(
                             .toList())));
         });
         return List.copyOf(result);
+    }
+
+    /** A standalone host cannot gain a second one, so its need for one must not withhold the plans of the other clusters. */
+    private void checkRestartHost(InputSource source, Set<String> hostNames, List<Vm> vms) {
+        String cluster = String.valueOf(source.cluster());
+        if (source.getToleratedFailureCount() > 0
+                && hostNames.equals(Set.of(cluster))
+                && vms.stream().anyMatch(vm -> !roles.isPinned(vm.row()))) {
+            throw new BadInputException("--tolerate-failures 1 needs a second host, but " + quoteText(cluster)
+                    + " is a standalone host. Pin its VMs, or omit it with " + quoteText("--exclude cluster=" + cluster)
+                    + ".");
+        }
     }
 
     private InputSource completeSource(

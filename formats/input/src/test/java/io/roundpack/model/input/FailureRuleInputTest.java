@@ -131,6 +131,28 @@ class FailureRuleInputTest {
                 .hasMessageContainingAll(expectedParts.split(";"));
     }
 
+    @Test
+    void standaloneHostThatToleratesNoFailureIsRefusedAlone() throws IOException {
+        List<Workload> workloads =
+                readFleet("name,cpu,current_host / a,1,h1 / b,1,solo", "name,cluster / h1,x / h2,x / solo,solo", "", 1);
+
+        assertThat(workloads).hasSize(1);
+        assertThat(workloads.get(0).getSource().listRefusedClusters())
+                .singleElement()
+                .matches(cluster -> String.valueOf(cluster.error()).contains("\"solo\" is a standalone host"));
+    }
+
+    @Test
+    void excludedVmInTheDomainOfADisconnectedPartnerStays() throws IOException {
+        Workload workload = fixture.readWorkload(
+                "name,cpu,spread_group,current_host / a,1,db,h1 / b,1,db,h2 / c,1,db,h3 / d,1,,h3",
+                "name,state,failure_domain / h1,disconnected,r1 / h2,on,r1 / h3,on,r2",
+                "cpu=8",
+                reading -> reading.setExclude(List.of("name=b")));
+
+        assertThat(workload.getVms()).extracting(Vm::pinned).containsExactly(true, false, false);
+    }
+
     /** The VM b runs on h1, which the plan leaves alone for another reason in each row. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """

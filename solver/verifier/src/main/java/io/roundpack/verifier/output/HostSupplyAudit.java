@@ -5,6 +5,7 @@ import static io.roundpack.verifier.VerificationException.checkCondition;
 import static io.roundpack.verifier.VerificationException.checkValue;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Sets;
 import io.roundpack.model.HostSupply;
 import io.roundpack.model.HostType;
 import io.roundpack.model.Instance;
@@ -189,7 +190,7 @@ final class HostSupplyAudit {
         }
     }
 
-    /** Returns the open hosts that the restriction excludes although the other {@code namedRules} allow them. */
+    /** Returns one of each size among the open hosts that the restriction excludes although the other {@code namedRules} allow them. */
     private List<String> listExcludedHosts(NamedRules namedRules) {
         Collection<String> candidates = namedRules
                 .pinnedHost
@@ -199,12 +200,14 @@ final class HostSupplyAudit {
                         .filter(hosts -> !hosts.isEmpty())
                         .findFirst())
                 .orElse(typeByOpenHost.keySet());
+        Set<List<Resource>> sizes = Sets.newIdentityHashSet();
         return candidates.stream()
                 .filter(name -> {
                     Integer type = typeByOpenHost.get(name);
                     return type != null
                             && !supply.isTypeAllowed(namedRules.restriction, type)
-                            && meetsNeeds(name, namedRules.needs);
+                            && meetsNeeds(name, namedRules.needs)
+                            && sizes.add(rules.getResources(name));
                 })
                 .toList();
     }

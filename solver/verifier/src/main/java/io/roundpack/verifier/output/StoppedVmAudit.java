@@ -46,14 +46,14 @@ final class StoppedVmAudit {
         for (int vmIndex = 0; vmIndex < workload.getVms().size(); vmIndex++) {
             Vm vm = workload.getVms().get(vmIndex);
             if (vm.stoppedRow() != null) {
-                checkRow(vm, vm.stoppedRow());
+                checkRow(vm, vm.stoppedRow(), plan.getHostOfVm(vmIndex));
                 vmIndexByRow.put(vm.stoppedRow(), vmIndex);
             }
             addViolations(vm, plan.getHostOfVm(vmIndex));
         }
     }
 
-    private void checkRow(Vm vm, UnplannedVm row) {
+    private void checkRow(Vm vm, UnplannedVm row, String finalHost) {
         boolean isEqual = row.host().equals(vm.currentHost()) && (vm.pinned() || !row.pinned());
         for (int dimension = 0; dimension < row.demands().size(); dimension++) {
             BigDecimal demand = row.demands().get(dimension);
@@ -68,7 +68,8 @@ final class StoppedVmAudit {
                         && (vm.pinned()
                                 || (Objects.equals(vm.affinityGroup(), row.affinityGroup())
                                         && vm.antiAffinityGroups().equals(row.antiAffinityGroups())
-                                        && vm.spreadGroups().equals(row.spreadGroups()))),
+                                        && (vm.spreadGroups().equals(row.spreadGroups())
+                                                || rules.getDomain(finalHost).equals(rules.getDomain(row.host()))))),
                 "the stopped VM %s is placed with another host, demand or group than its row has",
                 quoteText(row.name()));
         for (String target : targetsByVm.get(vm.name())) {

@@ -180,6 +180,22 @@ class NeedlessMovesTest extends ApiTestBase {
     }
 
     @Test
+    void aRecordCannotStateASearchThatTheLedgerLacks() throws Exception {
+        try (Run run =
+                Run.create(WorkloadReader.readWorkload(writeNight(0), CPU_HOST), output.directory(), createOptions())) {
+            assertThat(run.solve(cancelAfterFirstPass(run::cancel)).moveSearchMissing())
+                    .isTrue();
+        }
+
+        StoredResults.forgeResult(
+                output.directory(),
+                record -> record.setMoveSearchMissing(false).setSearchedHostCount(record.getHostCount()));
+
+        assertThat(harness.startCommand("verify", output).expectExit(1).readStderr())
+                .contains("states a search for moves");
+    }
+
+    @Test
     void aResultOfRelease080KeepsItsOutcome() throws Exception {
         RunResult result;
         try (Run run =

@@ -174,6 +174,16 @@ class StoppedVmRunTest extends CommandTestBase {
         assertThat(result.get("exempt_vms").intValue()).isZero();
     }
 
+    @Test
+    void standbyOfAFullSpreadGroupIsEvacuatedWithinItsDomain() throws IOException {
+        solveTables(
+                0,
+                "name,cpu,current_host,state,spread_group/a,2,h1,running,g/b,2,h3,running,g/standby,2,h2,stopped,g",
+                "name,cpu,state,failure_domain/h3,10,on,B/h1,10,on,A/h2,10,maintenance,A");
+
+        assertThat(readFile("migrations.csv")).contains("standby,h2,h1");
+    }
+
     /** The group "apart" has more members than there are hosts, and h0 is overloaded. */
     @Test
     void runningPartnerOfAStoppedVmThatStaysKeepsItsHost() throws IOException {
