@@ -117,6 +117,17 @@ class ResumeTest {
                         TestRun.createMixed(TREE).runUntilOptimal().lastRound().incumbentObjective());
     }
 
+    /** Release 0.8.0 accepts the formats up to 3. */
+    @Test
+    void aNewRunHasAFormatThatEarlierReleasesRefuse() throws Exception {
+        TestRun run = TestRun.createMixed(TREE);
+
+        run.runUntilRound(1);
+
+        assertThat(run.committed.readManifest(0).getFormatVersion()).isGreaterThan(3);
+        assertThat(run.committed.readManifest(1).getFormatVersion()).isGreaterThan(3);
+    }
+
     @Test
     void otherOptionsAreRefusedWithoutFencingTheDriver() throws Exception {
         TestRun run = TestRun.createMixed(TREE);

@@ -40,8 +40,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Appends the rounds of one driver epoch to a store, and reads the last one back. */
 public final class CommitLog {
-    /** That of a new run. Its problem may have host types, so releases up to 0.7.0, which would ignore them, refuse it. */
-    private static final int FORMAT_VERSION = 3;
+    /** That of a new run. It rises with each field that an earlier release would ignore, so that the release refuses the run. */
+    private static final int FORMAT_VERSION = 4;
 
     private static final int FIRST_FORMAT_VERSION = 1;
     /** Adds {@code code_version}. Release 0.1.0 refuses it, so it cannot misread a later build's hints and trees. */

@@ -16,6 +16,8 @@ final class ManifestChain {
     /** The first format whose problem may have host types or a minimum host count. */
     private static final int HOST_SUPPLY_FORMAT_VERSION = 3;
 
+    private static final int MAX_FORMAT_VERSION = 4;
+
     private ManifestChain() {}
 
     /** An earlier format would let a release that knows no host types accept the run. */
@@ -30,12 +32,12 @@ final class ManifestChain {
 
     /** Checks the link to {@code previous}, which is the default instance in round 0. */
     static void checkLink(int round, Manifest manifest, Manifest previous, ByteString previousSha256) {
-        boolean isOldRun = (round == 0 ? manifest : previous).getFormatVersion() < HOST_SUPPLY_FORMAT_VERSION;
+        int runFormatVersion = Math.min(MAX_FORMAT_VERSION, (round == 0 ? manifest : previous).getFormatVersion());
         int oldFormatVersion = manifest.getCodeVersion().isEmpty() ? 1 : 2;
         checkValue(
                 "format_version",
                 manifest.getFormatVersion(),
-                isOldRun ? oldFormatVersion : HOST_SUPPLY_FORMAT_VERSION);
+                runFormatVersion < HOST_SUPPLY_FORMAT_VERSION ? oldFormatVersion : runFormatVersion);
         checkValue("round", manifest.getRound(), round);
         if (manifest.getRevocationRound() != round) {
             checkValue("revocation_round", manifest.getRevocationRound(), previous.getRevocationRound());

@@ -64,13 +64,23 @@ class ManifestChainTest {
                 .hasMessageContaining(expectedMessage);
     }
 
-    @Test
-    void rejectsAnEarlierFormatAfterFormat3() throws IOException {
-        Manifest manifest = parseManifest(MANIFEST, "");
-        Manifest previous = parseManifest(PREVIOUS, "format_version:3");
+    /** The link has no state_digest, so that message shows that it passes the check of the format. */
+    @ParameterizedTest
+    @CsvSource({
+        "3, 2, format_version",
+        "4, 3, format_version",
+        "3, 4, format_version",
+        "5, 5, format_version",
+        "3, 3, state_digest",
+        "4, 4, state_digest"
+    })
+    void requiresOneKnownFormatFromFormat3On(int previousVersion, int version, String expectedMessage)
+            throws IOException {
+        Manifest manifest = parseManifest(MANIFEST, "format_version:" + version);
+        Manifest previous = parseManifest(PREVIOUS, "format_version:" + previousVersion);
 
         assertThatThrownBy(() -> ManifestChain.checkLink(1, manifest, previous, ByteString.copyFromUtf8("parent")))
-                .hasMessageContaining("format_version");
+                .hasMessageContaining(expectedMessage);
     }
 
     @Test

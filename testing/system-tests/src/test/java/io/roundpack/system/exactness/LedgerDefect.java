@@ -140,7 +140,7 @@ enum LedgerDefect {
                 yield wasOptimal;
             }
             case WRONG_FORMAT_VERSION -> {
-                manifest.setFormatVersion(4);
+                manifest.setFormatVersion(5);
                 yield true;
             }
             case LOWERED_HOST_COUNT -> {
