@@ -10,6 +10,10 @@
   <artifactId>roundpack-service</artifactId>
   <description>Runs that a cluster owns: the master node and its client.</description>
 
+  <properties>
+    <forkCount>${critical-path.fork-count}</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.roundpack</groupId>

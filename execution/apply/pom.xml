@@ -10,6 +10,10 @@
   <artifactId>roundpack-apply</artifactId>
   <description>Executes a verified plan through a driver.</description>
 
+  <properties>
+    <forkCount>${critical-path.fork-count}</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.roundpack</groupId>

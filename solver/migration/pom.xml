@@ -10,6 +10,10 @@
   <artifactId>roundpack-migration</artifactId>
   <description>The second phase of a run: few moves, in an order that can be executed.</description>
 
+  <properties>
+    <forkCount>${critical-path.fork-count}</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.roundpack</groupId>

@@ -10,6 +10,10 @@
   <artifactId>roundpack-packing</artifactId>
   <description>Branch and price for vector bin packing.</description>
 
+  <properties>
+    <forkCount>${critical-path.fork-count}</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.roundpack</groupId>
