@@ -2,6 +2,7 @@ package io.roundpack.output;
 
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
+import io.roundpack.formats.output.ApplyResult;
 import io.roundpack.formats.output.InstanceJson;
 import io.roundpack.formats.output.SiteIndex;
 import io.roundpack.model.BadInputException;
@@ -18,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.OptionalInt;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +56,7 @@ public final class OutputDirectory implements Closeable {
                 throw new DirectoryBusyException(
                         "Another command has just changed the run in " + path + ". Repeat this one.");
             } else {
+                checkNoUnfinishedApply(path);
                 var unused = StoredRounds.readLastRound(path);
             }
             stepListener.run();
@@ -228,6 +231,17 @@ public final class OutputDirectory implements Closeable {
     @Override
     public void close() throws IOException {
         lock.close();
+    }
+
+    /** apply continues only the result that it has begun, and nothing else would enable its hosts again. */
+    private static void checkNoUnfinishedApply(Path path) throws IOException {
+        Path parent = path.toRealPath().resolve("../..").normalize();
+        for (Path directory : SiteIndex.holdsFleet(parent) ? List.of(path, parent) : List.of(path)) {
+            if (ApplyResult.isUnfinished(directory)) {
+                throw new BadInputException("apply has not finished the result in " + directory
+                        + ", which must therefore not change. Run that apply again to continue it.");
+            }
+        }
     }
 
     private static void checkNoRunFiles(Path path) {

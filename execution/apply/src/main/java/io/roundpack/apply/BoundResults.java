@@ -52,11 +52,30 @@ record BoundResults(
         List<VerifiedResult> results = new ArrayList<>();
         Map<String, Path> directoriesById = new HashMap<>();
         Set<String> boundIds = readBoundIds(directory);
-        for (Path runDirectory : SiteIndex.findRunDirectories(directory)) {
-            VerifiedResult result =
-                    VerifiedResult.readResult(runDirectory, Sets.union(boundIds, readBoundIds(runDirectory)));
-            results.add(result);
-            directoriesById.put(result.id(), runDirectory);
+        Set<String> begunClusters = Journal.readEvents(Journal.getFile(directory)).stream()
+                .map(ApplyEvent::cluster)
+                .collect(toSet());
+        List<ApplyResult.Cluster> refusals = new ArrayList<>();
+        List<String> names =
+                SiteIndex.holdsFleet(directory) ? SiteIndex.readIndex(directory).clusterNames() : List.of();
+        List<Path> runDirectories = SiteIndex.findRunDirectories(directory);
+        for (int index = 0; index < runDirectories.size(); index++) {
+            Path runDirectory = runDirectories.get(index);
+            try {
+                VerifiedResult result =
+                        VerifiedResult.readResult(runDirectory, Sets.union(boundIds, readBoundIds(runDirectory)));
+                results.add(result);
+                directoriesById.put(result.id(), runDirectory);
+            } catch (IOException e) {
+                // A cluster that an earlier release has refused must not keep the begun ones from continuing.
+                if (begunClusters.isEmpty()
+                        || names.isEmpty()
+                        || begunClusters.contains(names.get(index))
+                        || Journal.hasEvents(runDirectory)) {
+                    throw e;
+                }
+                refusals.add(ApplyResult.Cluster.createRefused(names.get(index), "", String.valueOf(e.getMessage())));
+            }
         }
         List<RunResult> runResults =
                 results.stream().map(VerifiedResult::result).toList();
@@ -69,15 +88,13 @@ record BoundResults(
         Multiset<String> idCounts = HashMultiset.create();
         workloads.forEach(workload -> VmRow.listRows(workload, usesIds).forEach(row -> idCounts.add(row.id)));
         OptionalInt maxMoves = runResults.get(0).moves().orElseThrow().limits().maxMoves();
-        Set<String> begunClusters = Journal.readEvents(Journal.getFile(directory)).stream()
-                .map(ApplyEvent::cluster)
-                .collect(toSet());
         Optional<String> siteRefusal = Optional.empty();
-        List<ApplyResult.Cluster> refusals = new ArrayList<>();
         if (SiteIndex.holdsFleet(directory)) {
             SiteIndex index = SiteIndex.readIndex(directory);
             maxMoves = index.limits().maxMoves();
-            siteRefusal = checkTotals(runResults, index.limits());
+            siteRefusal = refusals.isEmpty()
+                    ? checkTotals(runResults, index.limits())
+                    : Optional.of("The totals of the clusters cannot be verified.");
             index.listRefusedClusters()
                     .forEach(cluster -> refusals.add(ApplyResult.Cluster.createRefused(
                             cluster.name(), "", "It has no plan: " + cluster.error())));

@@ -1,6 +1,7 @@
 package io.roundpack.apply;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Strings;
 import com.google.common.base.Suppliers;
@@ -96,9 +97,11 @@ final class HostClusterExecution {
         this.context = context;
         events.forEach(history::addEvent);
         if (!history.resultId.orElse(bound.id()).equals(bound.id())) {
-            throw new BadInputException(
-                    "apply has begun the result " + history.resultId.get()
-                            + ", which another command has replaced. Check the hosts that apply/journal.jsonl names as disabled, and solve a new inventory.");
+            throw new BadInputException("apply has begun the result " + history.resultId.get()
+                    + ", which another command has replaced. Solve a new inventory."
+                    + history.hostsToEnable.stream()
+                            .map(host -> " Host " + BadInputException.quoteText(host) + " may still be disabled.")
+                            .collect(joining()));
         }
         plan = bound.result().plan();
         name = getClusterName(bound);

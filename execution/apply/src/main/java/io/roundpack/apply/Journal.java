@@ -24,8 +24,6 @@ import java.util.Objects;
 
 /** The append-only file of events, with one JSON object in each line. Its owner holds the lock of the directory. */
 final class Journal implements Closeable {
-    static final String FILE_NAME = "journal.jsonl";
-
     /** An interrupt during a write would close a FileChannel. */
     private final RandomAccessFile file;
 
@@ -41,7 +39,7 @@ final class Journal implements Closeable {
     }
 
     static Path getFile(Path outputDirectory) {
-        return outputDirectory.resolve(ApplyResult.DIRECTORY_NAME).resolve(FILE_NAME);
+        return outputDirectory.resolve(ApplyResult.DIRECTORY_NAME).resolve(ApplyResult.JOURNAL_FILE_NAME);
     }
 
     static boolean hasEvents(Path outputDirectory) throws IOException {

@@ -321,7 +321,7 @@ class ApplicationTest {
 
     private List<String> listStartedVms() throws IOException, InterruptedException {
         assertThat(apply().getStatus()).isEqualTo(Status.ALL);
-        return Journal.readEvents(run.resolve("apply").resolve(Journal.FILE_NAME)).stream()
+        return Journal.readEvents(Journal.getFile(run)).stream()
                 .filter(event -> event.kind() == ApplyEvent.Kind.STARTED)
                 .flatMap(event -> event.action() instanceof Migration move ? Stream.of(move.vmId()) : Stream.empty())
                 .toList();
@@ -334,7 +334,7 @@ class ApplicationTest {
         killAfter(WEB_MOVE);
         apply();
 
-        assertThat(Journal.readEvents(run.resolve("apply").resolve(Journal.FILE_NAME)))
+        assertThat(Journal.readEvents(Journal.getFile(run)))
                 .filteredOn(event -> event.kind() == ApplyEvent.Kind.WINDOW_SET)
                 .hasSize(1);
     }
@@ -570,6 +570,9 @@ class ApplicationTest {
 
         Files.writeString(moves, content);
         killAfter(WEB_MOVE);
+        assertThatThrownBy(() -> Run.open(run, new SolveOptions().setMaxGap(5)))
+                .hasMessageContaining("apply has not finished");
+        assertThat(apply().getStatus()).isEqualTo(Status.ALL);
         try (Run resumed = Run.open(run, new SolveOptions().setMaxGap(5))) {
             assertThat(resumed.solve(round -> {}).getOutcome()).isEqualTo(Outcome.EXECUTABLE);
         }

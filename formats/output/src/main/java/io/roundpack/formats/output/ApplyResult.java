@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /**
  * What {@code apply} has done for an output directory, in all its invocations: the content of apply/result.json.
@@ -19,7 +20,12 @@ import java.util.Optional;
  */
 public record ApplyResult(Instant startTime, Instant endTime, List<Cluster> clusters) {
     public static final String DIRECTORY_NAME = "apply";
+    public static final String JOURNAL_FILE_NAME = "journal.jsonl";
     private static final String FILE_NAME = "result.json";
+
+    /** The problems that only a further apply of the same result ends. */
+    private static final Pattern OPEN_ACTION =
+            Pattern.compile("may still be disabled|^Not confirmed: |^The outcome is unknown of: ");
 
     /** How much of a plan was done. */
     public enum Status {
@@ -91,6 +97,18 @@ public record ApplyResult(Instant startTime, Instant endTime, List<Cluster> clus
 
     public static Path getFile(Path outputDirectory) {
         return outputDirectory.resolve(DIRECTORY_NAME).resolve(FILE_NAME);
+    }
+
+    /** Returns whether an {@code apply} in {@code outputDirectory} was killed, or has left an action open or a host disabled. */
+    public static boolean isUnfinished(Path outputDirectory) throws IOException {
+        Path journal = outputDirectory.resolve(DIRECTORY_NAME).resolve(JOURNAL_FILE_NAME);
+        return Files.exists(journal)
+                && Files.size(journal) > 0
+                && readResult(outputDirectory)
+                        .map(result -> result.clusters.stream()
+                                .flatMap(cluster -> cluster.problems.stream())
+                                .anyMatch(OPEN_ACTION.asPredicate()))
+                        .orElse(true);
     }
 
     /** Returns nothing if no {@code apply} has ended in {@code outputDirectory}. */

@@ -83,6 +83,16 @@ class NightExampleTest extends CommandTestBase {
                 .contains("apply nights/2020-01-01/run");
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 1", "2, 2"})
+    void onlyANightThatCanBeContinuedLaterDelaysTheNext(int status, int expectedCallCount) throws IOException {
+        writeFile("2020-01-01/run/apply/journal.jsonl", "");
+
+        runNight("#!/bin/sh\necho \"$1\" >>calls\nexit " + status + "\n", status);
+
+        assertThat(Files.readAllLines(harness.resolvePath("calls"))).hasSize(expectedCallCount);
+    }
+
     @Test
     void aStopReachesTheApplyOfAnEarlierNight() throws IOException {
         writeFile("2020-01-01/run/apply/journal.jsonl", "");
