@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Futures;
 import io.grpc.Deadline;
-import io.roundpack.deadline.BurstSchedule;
 import io.roundpack.deadline.CpuPermit;
 import io.roundpack.deadline.OutputDelay;
 import io.roundpack.deadline.OutputForecast;
@@ -33,7 +32,6 @@ import io.roundpack.output.RunResult;
 import io.roundpack.output.Stop;
 import io.roundpack.output.proto.RunFile;
 import io.roundpack.planning.MigrationPhase;
-import io.roundpack.result.BurstFinisher;
 import io.roundpack.result.DeliveredResult;
 import io.roundpack.result.Delivery;
 import io.roundpack.result.Finisher;
@@ -376,25 +374,10 @@ public final class Run implements Closeable {
         }
         LOGGER.info("Run {} starts with code version {}", getId(), TaskCode.getVersion());
         Optional<StagingSchedule> schedule = outputDelay.createSchedule(deadlines);
-        try (Finisher finisher = schedule.isPresent()
-                ? new StagedFinisher(schedule.get(), group, producer, files)
-                : createUnstagedFinisher(deadlines, outputDelay, producer)) {
+        try (Finisher finisher =
+                schedule.isPresent() ? new StagedFinisher(schedule.get(), group, producer, files) : () -> deadlines) {
             return searchResult(producer, queue, finisher);
         }
-    }
-
-    /** The runs of a site stay open until all have their results, so only the reserve of a single run can shrink. */
-    private Finisher createUnstagedFinisher(RunDeadlines deadlines, OutputDelay outputDelay, ResultProducer producer) {
-        Duration totalTime =
-                RunDeadlines.getRemainingTime(deadlines.result()).plusNanos(System.nanoTime() - setup.startNanos());
-        return BurstSchedule.create(
-                        deadlines,
-                        setupDeadlines.reserveTime(outputDelay.writeTime()),
-                        outputDelay.otherOutputTime(),
-                        totalTime)
-                .filter(schedule -> setup.workload().getSource().clusterCount() == 1)
-                .<Finisher>map(schedule -> new BurstFinisher(schedule, producer, this::estimateOtherOutputs))
-                .orElse(() -> deadlines);
     }
 
     private Delivery searchResult(ResultProducer producer, ListenerQueue queue, Finisher finisher)

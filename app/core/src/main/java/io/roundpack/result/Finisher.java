@@ -17,11 +17,6 @@ public interface Finisher extends AutoCloseable {
         return false;
     }
 
-    /** Returns the deadlines with the latest end of the search that a measurement can allow. Call it before the first one. */
-    default RunDeadlines getLatestDeadlines() {
-        return getDeadlines();
-    }
-
     /** Returns the deadlines that hold without a measurement of the output. */
     default RunDeadlines getEstimatedDeadlines() {
         return getDeadlines();

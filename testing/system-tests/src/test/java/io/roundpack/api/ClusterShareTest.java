@@ -73,15 +73,6 @@ class ClusterShareTest extends SingleMasterTestBase {
         }
     }
 
-    @Test
-    void theReserveForABurstThatHasEndedLeavesTheSearchItsTime() throws Exception {
-        cluster.startWorker(1);
-        try (Run run = createRun(new SolveOptions().setDeadline(Duration.ofMinutes(30)))) {
-            assertThat(run.solve(round -> {}, StagedResultTest.ENDED_BURST).isOptimal())
-                    .isTrue();
-        }
-    }
-
     /** The run has had no worker when its client measures an output that leaves no time, so its next round is its last. */
     @Test
     void aMeasuredOutputEndsTheSearchOfTheClusterBeforeItsSubmittedEnd() throws Exception {

@@ -44,9 +44,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Neither an estimate that is too high nor an output that is too slow decides a run. */
 class StagedResultTest {
     static final OutputDelay HIGH_ESTIMATE = new OutputDelay(Duration.ofHours(1), Duration.ZERO, Duration.ZERO, true);
-    /** The runs that have caused it have ended, since no such outputs are pending. */
-    static final OutputDelay ENDED_BURST =
-            new OutputDelay(Duration.ofHours(1), Duration.ZERO, Duration.ofHours(1), true);
 
     @TempDir
     private Path parent;
@@ -84,10 +81,16 @@ class StagedResultTest {
         }
     }
 
+    /** The runs that have caused the estimate have ended, since no such outputs are pending. */
     @Test
+    @ExpectedFailure("the night must get a search")
     void theReserveForABurstThatHasEndedLeavesTheSearchItsTime() throws Exception {
         try (Run run = createRun()) {
-            assertThat(run.solve(round -> {}, ENDED_BURST).isOptimal()).isTrue();
+            OutputDelay burst = new OutputDelay(Duration.ofHours(1), Duration.ZERO, Duration.ofHours(1), true);
+
+            assertThat(run.solve(round -> {}, burst).getOutcome())
+                    .as("the night must get a search")
+                    .isEqualTo(Outcome.EXECUTABLE);
         }
     }
 

@@ -96,7 +96,7 @@ public final class ClusterExecution implements Execution {
         this.runId = runId;
         this.submission = submission;
         this.finisher = finisher;
-        this.deadlines = finisher.getLatestDeadlines();
+        this.deadlines = finisher.getDeadlines();
         this.attachWindow = attachWindow;
         this.mode = mode;
         this.warnings = warnings;
