@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Iterators;
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
+import io.grpc.Deadline;
 import io.grpc.ManagedChannel;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.roundpack.batch.cluster.scheduler.SchedulerOptions;
@@ -14,11 +17,15 @@ import io.roundpack.rpc.CertificateAuthority;
 import io.roundpack.rpc.Credentials;
 import io.roundpack.rpc.Role;
 import io.roundpack.rpc.Rpc;
+import io.roundpack.service.client.ClusterClient;
 import io.roundpack.service.proto.RunServiceGrpc;
 import io.roundpack.store.replicated.Replica;
 import io.roundpack.store.replicated.ReplicaOptions;
 import io.roundpack.store.replicated.backup.BackupFile;
 import io.roundpack.store.replicated.backup.ClusterRestore;
+import io.roundpack.store.replicated.proto.BackupGrpc;
+import io.roundpack.store.replicated.proto.BackupRecord;
+import io.roundpack.store.replicated.proto.ReadBackupRequest;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -27,8 +34,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -115,6 +125,43 @@ class SharedRevocationTest {
         Replica.open(new ReplicaOptions(dataDirectory, addresses, 0, ReplicaOptions.StartMode.CREATE), credentials)
                 .close();
         assertThat(Credentials.readStoredRevocations(dataDirectory)).containsExactly("abc");
+    }
+
+    /** The runs exceed the window of flow control, so the master waits for this client. */
+    @Test
+    void runningBackupEndsAtTheRevocationOfItsCertificate() throws IOException {
+        CertificateAuthority authority = new CertificateAuthority(directory.resolve("authority"));
+        assertThat(authority.createIfMissing()).isTrue();
+        var unused = authority.issueIdentity(directory.resolve("admin"), "admin", Role.ADMIN, "default");
+        Credentials admin = Credentials.readFiles(directory.resolve("admin"));
+        try (Closer closer = Closer.create()) {
+            HostAndPort address = startMasters(authority, 1, closer).get(0);
+            ClusterClient client = new ClusterClient(List.of(address), admin, MasterFixture.TIMEOUT);
+            closer.register(client::close);
+            byte[] attachment = new byte[5 << 20];
+            new Random(1).nextBytes(attachment);
+            for (int index = 0; index < 4; index++) {
+                client.submitRun(
+                        MasterFixture.createDefinition("run-" + index)
+                                .setAttachment(ByteString.copyFrom(attachment))
+                                .build(),
+                        Deadline.after(1, TimeUnit.HOURS),
+                        MasterFixture.createLimits(0));
+            }
+            ManagedChannel channel = Rpc.openChannel(address, admin);
+            closer.register(channel::shutdownNow);
+            Iterator<BackupRecord> records =
+                    BackupGrpc.newBlockingStub(channel).readBackup(ReadBackupRequest.getDefaultInstance());
+            assertThat(records.hasNext()).isTrue();
+
+            Files.writeString(
+                    directory.resolve("master-0/revoked.txt"), admin.getHolder().serial() + "\n");
+            await().atMost(MasterFixture.TIMEOUT)
+                    .untilAsserted(() -> assertThatThrownBy(() -> requestStatus(address, admin))
+                            .hasMessageContaining("is revoked"));
+
+            assertThatThrownBy(() -> Iterators.size(records)).hasMessageContainingAll("UNAUTHENTICATED", "is revoked");
+        }
     }
 
     private List<HostAndPort> startMasters(CertificateAuthority authority, int masterCount, Closer closer)

@@ -2,8 +2,10 @@ package io.roundpack.store.replicated.backup;
 
 import io.grpc.Context;
 import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import io.roundpack.rpc.Caller;
 import io.roundpack.rpc.Credentials;
 import io.roundpack.store.PackId;
 import io.roundpack.store.replicated.catalog.CatalogLog;
@@ -40,6 +42,8 @@ public final class BackupService extends BackupGrpc.BackupImplBase {
         try {
             sendBackup((ServerCallStreamObserver<BackupRecord>) observer);
             observer.onCompleted();
+        } catch (StatusRuntimeException e) {
+            observer.onError(e);
         } catch (IOException e) {
             observer.onError(Status.UNAVAILABLE.withDescription(e.getMessage()).asException());
         }
@@ -92,13 +96,20 @@ public final class BackupService extends BackupGrpc.BackupImplBase {
     }
 
     /** Waits for the client, since gRPC would buffer the whole backup. No callback runs before this call has returned. */
-    private static void sendRecord(ServerCallStreamObserver<BackupRecord> stream, BackupRecord.Builder record)
+    private void sendRecord(ServerCallStreamObserver<BackupRecord> stream, BackupRecord.Builder record)
             throws IOException {
         for (int waitCount = 0; !stream.isReady(); waitCount++) {
             if (Context.current().isCancelled()) {
                 throw new IOException("The client has cancelled the backup");
             }
             Waiting.sleepBeforeRetry(waitCount);
+        }
+        // The server checks a certificate only at the start of a call.
+        String serial = Caller.getCurrent().serial();
+        if (credentials.listRevokedSerials().contains(serial)) {
+            throw Status.UNAUTHENTICATED
+                    .withDescription("The certificate with the serial number " + serial + " is revoked.")
+                    .asRuntimeException();
         }
         stream.onNext(record.build());
     }

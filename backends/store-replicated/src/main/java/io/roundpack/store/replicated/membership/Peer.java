@@ -508,7 +508,12 @@ public final class Peer implements AutoCloseable {
         }
         if (conflict.isPresent()) {
             compared = false;
-            throw ADDRESS_CONFLICT_STATUS.withDescription(conflict.get()).asRuntimeException();
+            // A master of another cluster knows nothing about the members of this one, so it cannot object to a start.
+            throw (identity.namesOtherCluster(reply.getClusterId())
+                            ? Status.FAILED_PRECONDITION
+                            : ADDRESS_CONFLICT_STATUS)
+                    .withDescription(conflict.get())
+                    .asRuntimeException();
         }
         return reply;
     }

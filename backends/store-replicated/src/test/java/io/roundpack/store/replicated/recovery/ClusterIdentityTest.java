@@ -8,6 +8,7 @@ import io.roundpack.store.replicated.ReplicaOptions.StartMode;
 import io.roundpack.store.replicated.ReplicaStatus;
 import io.roundpack.store.replicated.catalog.RunCatalog;
 import io.roundpack.store.replicated.catalog.RunInfo;
+import io.roundpack.store.replicated.membership.MemberBinding;
 import io.roundpack.store.replicated.raft.RaftSettings;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -47,6 +48,29 @@ class ClusterIdentityTest extends ReplicaFixture {
         cluster.startMaster(2, StartMode.JOIN);
         cluster.waitForRecovery();
         waitForPacks(2);
+    }
+
+    /** Master 2 cannot probe the others, so its replies keep naming the directories of its own cluster. */
+    @Test
+    void excludedMasterOfAnotherClusterBlocksNoRestart() throws IOException {
+        startCluster(3);
+        waitForOneId();
+        ReplicaCluster.waitUntil(() ->
+                MemberBinding.readMember(cluster.getDirectory(2)).orElseThrow().getDirectoryByIndexCount() == 2);
+        replaceClusterExceptBackup();
+        startMasters();
+        waitForOneId();
+        restoreDisk(2);
+        cluster.waitForExclusion(2);
+        cluster.cutCalls(2, 0);
+        cluster.cutCalls(2, 1);
+        cluster.startMaster(2, StartMode.JOIN);
+
+        cluster.stopMaster(0);
+        cluster.startMaster(0, StartMode.JOIN);
+
+        commitRounds(1);
+        assertNoCommitIsLost();
     }
 
     /** With one start the copy has a term that the original then uses too, and with more it has the newest log. */
