@@ -45,7 +45,7 @@ A faulty worker can still close a subtree falsely during the search. The check r
 The refuted result is published first. So the night has its plan whatever happens to the repetition, and the next result retains its moves. The repetition is an ordinary resume in the open directory.
 
 It costs all of the proof, also its sound part, and a cluster's run continues on one machine's cores. Slurm runs stay on Slurm. A command repeats once, since a fault of the solver itself would recur.
-Releases up to 0.8.0 reject a ledger with a revocation.
+Releases up to 0.8.0 reject a ledger with a revocation. `RevocationTest` compares the search after one with brute force.
 
 ## A bound without a verdict
 

@@ -7,6 +7,8 @@ from typing import Any
 from .findings import HistoryIndex, list_new_results
 from .history import Event
 
+GAP_CLOSED_REASONS = ("optimal", "unchecked_bound")
+
 
 @dataclass(frozen=True)
 class Observation:
@@ -28,7 +30,7 @@ def collect_reads(index: HistoryIndex) -> dict[str, list[Observation]]:
             if "deleted" in status.get("cause", ""):
                 reads_by_run[status["run_id"]].append(Observation(event, "missing"))
             # `status DIR` answers from the directory if that has an optimal result.
-            elif not (event["operation"] == "status" and "directory" in event and state == "optimal"):
+            elif event["operation"] != "status" or "directory" not in event or state not in GAP_CLOSED_REASONS:
                 round_number = None if status.get("is_partial") else status.get("rounds", -1)
                 reads_by_run[status["run_id"]].append(Observation(event, state, round_number, status))
         if event["operation"] == "list" and event["exit"] == 0:
@@ -43,7 +45,7 @@ def collect_reads(index: HistoryIndex) -> dict[str, list[Observation]]:
         for output in list_new_results(event) if event["operation"] == "fetch" else []:
             # A client writes optimal for an optimal plan, whatever the state of the run.
             reason = output["result"]["stop_reason"]
-            state = {"detached": "running", "optimal": "unknown"}.get(reason, reason)
+            state = {"detached": "running", "optimal": "unknown", "unchecked_bound": "unknown"}.get(reason, reason)
             reads_by_run[output["run_id"]].append(Observation(event, state, output["rounds"][-1]["round"]))
     return reads_by_run
 
