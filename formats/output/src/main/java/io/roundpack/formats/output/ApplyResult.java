@@ -118,7 +118,7 @@ public record ApplyResult(Instant startTime, Instant endTime, List<Cluster> clus
             return Optional.empty();
         }
         try {
-            JsonFields fields = new JsonFields(JSON.std.mapFrom(Files.readAllBytes(file)));
+            JsonFields fields = JsonFields.readFile(file);
             return Optional.of(new ApplyResult(
                     Instant.parse(fields.getText("start_time")),
                     Instant.parse(fields.getText("end_time")),

@@ -1,7 +1,11 @@
 package io.roundpack.formats.output;
 
+import com.fasterxml.jackson.jr.ob.JSON;
 import io.roundpack.model.BadInputException;
+import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +13,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Typed access to a parsed JSON object. A missing or mistyped field is a {@link BadInputException} that names it. */
 record JsonFields(Map<?, ?> values) {
+    /** Keeps every decimal exact. */
+    static JsonFields readFile(Path file) throws IOException {
+        return new JsonFields(
+                JSON.std.with(JSON.Feature.USE_BIG_DECIMAL_FOR_FLOATS).mapFrom(Files.readAllBytes(file)));
+    }
+
     boolean hasField(String name) {
         return values.get(name) != null;
     }

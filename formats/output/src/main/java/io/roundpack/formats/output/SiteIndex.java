@@ -68,7 +68,7 @@ public record SiteIndex(List<String> clusterNames, List<SkippedCluster> skippedC
     public static SiteIndex readIndex(Path directory) throws IOException {
         Path file = directory.resolve(FILE_NAME);
         try {
-            JsonFields fields = new JsonFields(JSON.std.mapFrom(Files.readAllBytes(file)));
+            JsonFields fields = JsonFields.readFile(file);
             int version = fields.getNumber("format_version").intValueExact();
             if (version != FORMAT_VERSION) {
                 throw new BadInputException("format_version (" + version + ") must be " + FORMAT_VERSION + ".");
