@@ -25,11 +25,17 @@ class TrialProcessTest {
         "kill -9 $$, kill -9 $$, true"
     })
     void onlyARepeatedKillCountsAsALackOfMemory(String firstEnd, String secondEnd, boolean expectsExhaustion)
-            throws IOException {
-        Path script = Files.writeString(
-                directory.resolve("trial"),
+            throws IOException, InterruptedException {
+        Path source = Files.writeString(
+                directory.resolve("source"),
                 "#!/bin/sh\nif mkdir \"$0.started\"; then %s; else %s; fi\n".formatted(firstEnd, secondEnd));
-        assertThat(script.toFile().setExecutable(true)).isTrue();
+        Path script = directory.resolve("trial");
+        // A file that this process has written fails with "Text file busy" if another test's child inherited its
+        // descriptor.
+        assertThat(new ProcessBuilder("install", source.toString(), script.toString())
+                        .start()
+                        .waitFor())
+                .isZero();
         TrialProcess trial = new TrialProcess(List.of(script.toString()), 1 << 20);
 
         assertThat(trial.startTrial(

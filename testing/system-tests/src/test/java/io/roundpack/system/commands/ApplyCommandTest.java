@@ -9,7 +9,6 @@ import io.roundpack.system.harness.RoundpackProcess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -52,8 +51,7 @@ class ApplyCommandTest extends CommandTestBase {
 
     @BeforeEach
     void solveNight() throws IOException {
-        driver = Files.writeString(harness.resolvePath("driver"), DRIVER);
-        Files.setPosixFilePermissions(driver, PosixFilePermissions.fromString("rwx------"));
+        driver = harness.writeProgram("driver", DRIVER);
         Files.writeString(harness.resolvePath("web"), "b");
         Files.writeString(harness.resolvePath("db"), "b");
         Files.writeString(harness.resolvePath("b"), "on");

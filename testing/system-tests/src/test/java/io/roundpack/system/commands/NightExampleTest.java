@@ -6,7 +6,6 @@ import io.roundpack.system.harness.Distribution;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.util.List;
@@ -39,8 +38,7 @@ class NightExampleTest extends CommandTestBase {
     }
 
     private void runNight(String launcherText, int expectedStatus) throws IOException {
-        Path launcher = Files.writeString(harness.resolvePath("launcher"), launcherText);
-        Files.setPosixFilePermissions(launcher, PosixFilePermissions.fromString("rwx------"));
+        Path launcher = harness.writeProgram("launcher", launcherText);
         Path script = Distribution.findInstallation().resolve("examples/night/run-night");
         harness.startProcess(List.of("env", "ROUNDPACK=" + launcher, script.toString()), "nights")
                 .expectExit(expectedStatus);

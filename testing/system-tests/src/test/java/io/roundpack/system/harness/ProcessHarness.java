@@ -26,6 +26,16 @@ public final class ProcessHarness implements AutoCloseable {
         return directory.resolve(name);
     }
 
+    /**
+     * Writes an executable file through another process. If this one wrote it, a child that another test starts at that moment
+     * would inherit the descriptor, and the program would fail with "Text file busy".
+     */
+    public Path writeProgram(String name, String text) throws IOException {
+        Path source = Files.writeString(resolvePath(name + ".source"), text);
+        startProcess(List.of("install"), source, resolvePath(name)).expectExit(0);
+        return resolvePath(name);
+    }
+
     /** Runs a command and asserts that it succeeds. */
     public RoundpackProcess runCommand(Object... arguments) {
         return startCommand(arguments).expectExit(0);
