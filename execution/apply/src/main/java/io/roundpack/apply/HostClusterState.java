@@ -11,6 +11,8 @@ import io.roundpack.drivers.Action;
 import io.roundpack.drivers.Action.HostChange;
 import io.roundpack.drivers.Action.Migration;
 import io.roundpack.model.Host;
+import io.roundpack.model.Plan;
+import io.roundpack.model.UnplannedVm;
 import io.roundpack.model.Workload;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -137,6 +139,22 @@ final class HostClusterState {
     /** Returns whether {@code host} runs no VM but its agents. */
     boolean isIdle(String host) {
         return occupants.get(host).stream().noneMatch(row -> row.occupiesHost() && row.isRunning());
+    }
+
+    /**
+     * Returns whether {@code host} is as empty as a spare of {@code plan}. That holds no stopped VM, unless the plan places none there:
+     * the host was off, or the plan is of a release up to 0.8.0.
+     */
+    boolean isSpare(String host, Plan plan) {
+        Workload planned = plan.getWorkload();
+        int index = planned.findHostIndex(host);
+        return isIdle(host)
+                && (occupants.get(host).stream().noneMatch(VmRow::isStopped)
+                        || (index != Workload.NO_HOST
+                                && planned.getHosts().get(index).state() == Host.State.OFF)
+                        || (!planned.placesStoppedVms()
+                                && planned.getUnplannedVms().stream()
+                                        .anyMatch(vm -> vm.kind() == UnplannedVm.Kind.STOPPED)));
     }
 
     /** Returns the hosts on which {@code row} is or may arrive. */

@@ -264,6 +264,6 @@ final class HostDispatcher {
     }
 
     private boolean isSpare(String host) {
-        return !queue.hasOpenMoves(host) && state.isIdle(host);
+        return !queue.hasOpenMoves(host) && state.isSpare(host, plan);
     }
 }

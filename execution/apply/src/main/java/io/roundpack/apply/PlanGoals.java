@@ -81,7 +81,7 @@ record PlanGoals(Plan plan, List<Migration> moves, boolean usesIds) {
         if (hosts.size() < workload.getMinHostCount()) {
             texts.add("Fewer hosts are on than --min-hosts requires.");
         }
-        if (hosts.stream().filter(state::isIdle).count() < workload.getSpareHostCount()) {
+        if (hosts.stream().filter(host -> state.isSpare(host, currentPlan)).count() < workload.getSpareHostCount()) {
             texts.add("Fewer empty hosts are on than --spare-hosts requires.");
         }
         if (workload.toleratesFailure() && !new RestartCheck(state, currentPlan, isOn).absorbsFailures()) {

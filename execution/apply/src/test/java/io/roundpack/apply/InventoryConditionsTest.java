@@ -321,4 +321,16 @@ class InventoryConditionsTest extends NightTestBase {
         assertThat(applyPlan().getStatus()).isEqualTo(Status.ALL);
         assertThat(platform.listCalls()).containsOnlyOnce("disable c").doesNotContain("enable c");
     }
+
+    @Test
+    void aHostThatHasGotAStoppedVmIsNoSpare() throws IOException, InterruptedException {
+        solveNight(Nights.INPUT.withSpareHosts(1), new SolveOptions());
+        platform.addVm("archive", "b", 4).isStopped = true;
+        options.setMaxReplans(0);
+        assertThat(joinProblems(applyPlan())).contains("--spare-hosts");
+        options.setMaxReplans(1);
+
+        assertThat(joinProblems(applyPlan())).isEmpty();
+        assertThat(platform.listOccupants("b")).isEmpty();
+    }
 }
