@@ -1,6 +1,7 @@
 package io.roundpack.system.exactness;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roundpack.engine.RoundReport;
 import io.roundpack.engine.RunDriver;
@@ -58,6 +59,13 @@ class RevocationTest {
             endedTreeCount += revoked.records()
                     .readMessage(revoked.manifests().get(round).getLedger(), RoundLedger.parser())
                     .getEndedTreesCount();
+            RunForgery forgery = new RunForgery(store, round + 1);
+            if (!forgery.getLastRound().frontier().isEmpty()) {
+                forgery.getLastRound().frontier().clear();
+                assertThatThrownBy(() -> LedgerAudit.auditRun(forgery.writeRun(new InMemoryRunStore())))
+                        .as("a revocation that leaves the root closed")
+                        .hasMessageContainingAll("round " + round, "tree 0");
+            }
             RoundReport last = driver.startRun(options, RunLimits.NONE.withMaxRound(20_000), report -> {})
                     .lastRound();
             assertThat(List.of(last.incumbentObjective(), last.lowerBound()))
