@@ -121,7 +121,7 @@ class NightExampleTest extends CommandTestBase {
         for (LocalDate date : List.of(today, today.plusDays(1))) {
             writeFile(date + "/input/vms.csv", "");
             writeFile(date + "/run/run.pb", "");
-            writeFile(date + "/run/result.json", "{\n  \"stop_reason\": \"" + stopReason + "\"\n}");
+            writeFile(date + "/run/result.json", "{\n  \"stop_reason\" : \"" + stopReason + "\"\n}");
             writeFile(date + "/run/apply/result.json", "");
             if (hasJournal) {
                 writeFile(date + "/run/apply/journal.jsonl", "");
