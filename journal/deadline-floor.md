@@ -52,4 +52,41 @@ Every result passed `verify`.
 | 1 | On time, with `max_moves_exceeded` |
 | 7 | On time, with status 5 and at most 18% of the deadline unused. Five had no search, the smallest with 13,004 VMs and 31 s |
 | 1 | Seed 104, 83,161 VMs with all features: 29 s late. Reading, round 0 and one output took 121 s, for a deadline of 85 |
-| 1 | **Seed 216, 52,181 VMs in two clusters with all features: 41 s late,** although those steps took 68 s of its 71. The cause is unknown |
+| 1 | **Seed 216, 52,181 VMs in two clusters with all features: 41 s late,** although those steps took 68 s of its 71. The next section has the cause |
+
+## The order of a large plan
+
+Profiles of the late seeds and of three without a search showed [one cause in the output](bugs/large-plan-above-window-is-ordered-many-times.md) and [one in the tasks](bugs/host-selection-sums-all-counts.md).
+We had suspected the reserve, but no reserve covers an output that takes longer than the deadline.
+
+These are seconds of CPU for the plan of round 0 of one cluster, without time for a search. Each is one run on a busy machine, and each column includes the changes to its left.
+
+| Seed, moves | Before | One replay for each queue | Interpolation, and one compaction | No relaxation with spread groups, and one repair |
+|---|---|---|---|---|
+| 209, 12,932 | 6.0 | 3.6 | | 0.9 |
+| 115, 28,957 | 14.2 | 4.9 | | |
+| 104, 24,544 | 24.6 | | | 7.0 |
+| 216, 23,798 | 74.4 | 22.6 | 12.0 | 4.0 |
+| 217, 82,909 | Over 229 | | 23.3 | 25.1 |
+
+| Attempt | Result |
+|---|---|
+| No compaction above twice the window, since it had saved a quarter on small plans | Wrong for large ones, where it saves three quarters: 26,157 s became 7,234. Seed 217 then freed 365 hosts instead of 1,796 |
+| No repair in round 0 after the completed placement | Not made. It took 2 to 7 s, but reached its target for 3 of 10 clusters |
+| Sorting a host's restarts by precomputed ranks | Kept, with equal results. The sort fell from 4.1 to 0.6 s in two profiles, but that round 0 only from 7.1 to 5.9 s. The rest is cache misses |
+
+Whole runs on four cores of a busy machine, once each:
+
+| Seed, deadline | Before | After |
+|---|---|---|
+| 104, 85 s | Status 5 after 93 s | Status 0 after 71 s |
+| 115, 42 s | No cluster searched, after 37 s | All three searched, but status 5 after 40 s, and one has the result of round 0 |
+| 209, 31 s | No search | Searched, but status 5 for its moves, after 28 s |
+| 216, 71 s | Status 0 after 112 s | Status 0 after 61 s |
+| 217, 45 s | Status 5 after 286 s | Status 5 without a search, after 41 s |
+| 220, 44 s | No search | Status 0 after 39 s |
+
+Seed 217 still takes 29 s for one output, because it orders 80,000 moves twice. That time is in cache misses of the replays, so the next step would be demands that are contiguous for each host.
+With spread groups and a limit, such short runs deliver little more than the current placement: seed 216 frees 8 of 2,964 hosts.
+
+Three nights of 1,000 VMs with `--max-rounds 1` had the same hosts and moves as before, and work units within 0.2%. Their wall times were 3.7 to 6.8 s before and 4.2 to 6.1 s after, in three alternating runs each.

@@ -94,6 +94,27 @@ This was not built, because no variant is safe.
 
 `resume --backend local` does the second by hand.
 
+## When the last round is lost
+
+Promise 5 asks for the best placement, at the deadline. If a better round's output is not complete by then, no code can keep both halves:
+
+1. A plan is published only once the verifier has replayed it, since every reported placement must be feasible. That takes a positive time, which depends on the plan and on the machine's load.
+2. The driver must decide whether to commit a round before that time is known. For any reserve, another process can take the cores after the commit, for longer than the reserve.
+3. At the deadline the run then has an unchecked better plan and a checked earlier one. It can be late, publish an unchecked plan, or publish the earlier one.
+
+Committing a round only once its output is staged would make the published plan the best *committed* one. But it discards the same work, which `resume` now delivers, and it makes every round wait for a client.
+Replacing the files after the deadline would change a plan that `apply` may have started.
+
+So the case can only be made rare. [Two causes](bugs/last-output-exceeds-its-reserve.md) within the program are gone, and [the slowest outputs](deadline-floor.md#the-order-of-a-large-plan) are 3 to 18 times faster.
+What is left is a change of the load, a merge that overruns, and a round of the overtime, which takes that risk on purpose because the staged result has exit status 5.
+
+## The time that the moves leave
+
+A large run with a gap can end 30% before its deadline, if its rounds of moves need less than their reserve. `UnusedTimeTest` shows it, and is expected to fail.
+The search for hosts could go on, but a better incumbent restarts the moves, and the time left is then less than they took: 25 s against 35 to 45 s in [six large nights](large-run-ends.md#six-fresh-nights).
+The result would be that incumbent with exit status 5, in place of an executable plan. A fix needs rounds of moves that continue from the plan of an earlier incumbent. They would also give a
+`fetch` a plan during the search for hosts. Neither was built.
+
 ## What remains
 
 - **The estimate is not deleted.** It decides whether a run stages and when it begins. A burst of runs in one process and a site of over 128 clusters have only the estimate, because staging would double their outputs.
