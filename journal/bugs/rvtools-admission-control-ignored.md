@@ -18,6 +18,8 @@ Deriving the rule was rejected. The export does not say whether HA counts slots,
 counts whole demands. Any default would be a guess, and would refuse a busy cluster with exit status 7 for a rule that its user never wrote.
 The cost is one more decision at the first run. The rules between VMs and hosts are in no sheet, so they stay a known issue.
 
+The first version missed a cluster whose name needs its vCenter, if only vHost named it. A model that tested the fix found that.
+
 ## Tests
 
 `RvToolsTest.clusterWithAdmissionControlNeedsARuleThatKeepsItsFailoverCapacity`, and `RvToolsMissingRuleTest.planKeepsTheFailoverCapacityOfHa`, which was an expected failure.

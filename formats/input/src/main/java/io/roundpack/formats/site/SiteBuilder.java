@@ -119,7 +119,13 @@ public record SiteBuilder(
                         .toList();
                 sourceRules.checkEvacuations(vms, listedHosts);
                 InputSource clusterSource = source.withCluster(cluster.orElse(null), 1, List.of(), List.of());
-                sourceRules.checkFailoverCapacity(vms, clusterSource);
+                sourceRules.checkFailoverCapacity(
+                        vms,
+                        clusters.formatLocation(cluster).stream()
+                                .findFirst()
+                                .or(() -> cluster)
+                                .orElse(""),
+                        clusterSource);
                 workloads.put(
                         cluster,
                         new HostClusterBuilder(

@@ -1,6 +1,7 @@
 package io.roundpack.formats.vsphere;
 
 import static io.roundpack.model.BadInputException.quoteText;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
@@ -58,7 +59,10 @@ final class AdmissionControl {
                 .filter(reserve -> reserve.failureCount().compareTo(keptCount) > 0)
                 .max(Comparator.comparing(Reserve::failureCount))
                 .ifPresent(reserve -> {
-                    throw createError(reserve);
+                    throw createError(
+                            reserve,
+                            requireNonNullElse(
+                                    source.cluster(), reserve.cluster().name()));
                 });
     }
 
@@ -66,14 +70,14 @@ final class AdmissionControl {
         return cluster.name().isEmpty() ? reservesByCluster.values() : reservesByCluster.get(cluster.name());
     }
 
-    private static BadInputException createError(Reserve reserve) {
+    private static BadInputException createError(Reserve reserve, String clusterName) {
         String count = reserve.failureCount().toPlainString();
         boolean isOne = reserve.failureCount().compareTo(BigDecimal.ONE) == 0;
         return DetailSheet.createError(
                 reserve.sheetName(),
                 "HA reserves capacity for "
                         + (isOne ? "the failure of one host" : "the failures of " + count + " hosts")
-                        + " in cluster " + quoteText(reserve.cluster().name()) + ", which the plan could give up. Pass "
+                        + " in cluster " + quoteText(clusterName) + ", which the plan could give up. Pass "
                         + (isOne ? "--tolerate-failures 1 or " : "") + "--spare-hosts " + count
                         + ", or state tolerate_failures or spare_hosts for that cluster in the schema.");
     }

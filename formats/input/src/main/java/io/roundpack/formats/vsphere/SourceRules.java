@@ -1,7 +1,6 @@
 package io.roundpack.formats.vsphere;
 
 import static io.roundpack.model.BadInputException.quoteText;
-import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toSet;
 
@@ -129,16 +128,18 @@ public record SourceRules(
                 .toList());
     }
 
-    /** Throws a {@link BadInputException} if a plan of {@code clusterVms} could give up the capacity that HA reserves. */
-    public void checkFailoverCapacity(List<Vm> clusterVms, InputSource source) {
+    /**
+     * Throws a {@link BadInputException} if a plan of {@code clusterVms} could give up the capacity that HA reserves.
+     *
+     * @param plainName that of the cluster, without its datacenter and vCenter; empty if the input names none
+     */
+    public void checkFailoverCapacity(List<Vm> clusterVms, String plainName, InputSource source) {
         boolean namesClusters = binding.findColumn(VmFields.CLUSTER).isPresent();
         vms.admissionControl.checkCluster(
                 clusterVms.stream()
                         .flatMap(vm -> vms.findNeeds(vm.row()).stream())
                         .map(needs -> new AdmissionControl.ClusterName(
-                                namesClusters
-                                        ? DetailSheet.getText(binding, needs.row, VmFields.CLUSTER)
-                                        : requireNonNullElse(source.cluster(), ""),
+                                namesClusters ? DetailSheet.getText(binding, needs.row, VmFields.CLUSTER) : plainName,
                                 DetailSheet.getText(binding, needs.row, VmFields.VCENTER)))
                         // The VMs of a standalone host have no cluster.
                         .filter(cluster -> !(namesClusters && cluster.name().isEmpty()))

@@ -165,6 +165,26 @@ class RvToolsTest {
                 .satisfies(cluster -> assertThat(cluster.error()).contains("cluster \"A\""));
     }
 
+    @ParameterizedTest
+    @CsvSource({"''", "Cluster / A / A"})
+    void admissionControlAppliesToOneOfTwoClustersOfOneName(String clusterColumn) throws IOException {
+        Path export = WorkbookFixture.writeWorkbook(
+                directory,
+                ImmutableMap.of(
+                        "vInfo",
+                        appendColumns(
+                                "VM;CPUs;Memory;Host;VI SDK Server\na;6;4096;h1;v1\nb;4;8192;h2;v2",
+                                clusterColumn.isEmpty() ? null : clusterColumn),
+                        "vHost",
+                        "Host;Cluster;# Cores;# Memory;VI SDK Server\nh1;A;8;16384;v1\nh2;A;8;16384;v2",
+                        "vCluster",
+                        "Name;AdmissionControlEnabled;VI SDK Server\nA;True;v1\nA;False;v2"));
+
+        assertThat(WorkloadReader.readFleet(export, OPTIONS).get(0).getSource().listRefusedClusters())
+                .singleElement()
+                .satisfies(cluster -> assertThat(cluster.error()).contains("cluster \"v1/A\""));
+    }
+
     @Test
     void notesCustomAttributesAndOtherSheetsAreRefusedTogether() {
         assertThatThrownBy(() -> readExport("Annotation / x / /", "Owner / y / /", "Plan: z"))
