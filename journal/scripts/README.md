@@ -9,6 +9,7 @@ make `simulated_platform.py` an executable with a `#!` line, and set `ROUNDPACK`
 | `hidden_failed_move.py`, with `harness.py` and `simulated_platform.py` | Showed that a kill hides a move that has failed on its target |
 | `queued_cluster.py`, `stopped_night.py`, `begun_journal.py`, with `harness.py` | Showed that [a queued cluster misses its window](../bugs/queued-cluster-misses-its-window.md), that [a stopped `solve` is not resumed](../bugs/nightly-script-does-not-resume-a-stopped-solve.md), which needs a mock of OpenStack, and that [a begun journal is dropped](../bugs/apply-drops-a-journal-of-0.8.0.md) |
 | `replaced_result.py`, `refused_cluster.py`, with `harness.py` | Showed that [`resume` strands an `apply`](../bugs/resume-strands-an-unfinished-apply.md), which needs the same mock, and that [a refused cluster blocks it](../bugs/refused-cluster-blocks-a-begun-night.md) |
+| `glance_outage.py`, `late_inventory.py`, `unconfirmed_disable.py`, `dry_run_fault.py`, with `harness.py` | Showed four faults in the first versions of fixes to `apply`. The first and the third need that mock |
 | `tiny_nights.py` | Showed that [tiny nights starve a run](../bugs/tiny-nights-starve-improvements.md). It needs idle cores: on busy ones its control fails too |
 | `deadline_check.py` | Solves seeded inputs of 1,000 to 100,000 VMs with all features, and prints whether each was on time and verifies. It takes the launcher as an argument |
 | `load.py`, with `cluster.py`, `shim.c` and `ApiClient.java` | Drives a cluster under faults, and records each request and reply |

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One real inventory, on which every action succeeds at once, and only in memory. So do those that are running. */
@@ -24,6 +25,7 @@ final class DryRunPlatform implements Platform {
     private final boolean usesIds;
     private final Map<String, String> hostsByVm = new ConcurrentHashMap<>();
     private final Map<String, Host.State> statesByHost = new ConcurrentHashMap<>();
+    private final Set<Action> performedActions = ConcurrentHashMap.newKeySet();
     private @Nullable Inventory inventory;
 
     DryRunPlatform(Platform realPlatform, boolean usesIds) {
@@ -46,8 +48,12 @@ final class DryRunPlatform implements Platform {
                 Set.of(),
                 /* listsAllMigrations= */ false,
                 inventory.derivesLabelsFromHost(),
-                move -> Optional.empty(),
-                action -> Optional.empty());
+                omitPerformedActions(inventory.failures()),
+                omitPerformedActions(inventory.recordedVerdicts()));
+    }
+
+    private <A extends Action, T> Function<A, Optional<T>> omitPerformedActions(Function<A, Optional<T>> records) {
+        return action -> performedActions.contains(action) ? Optional.empty() : records.apply(action);
     }
 
     private Workload applyActions(Workload workload) {
@@ -64,6 +70,7 @@ final class DryRunPlatform implements Platform {
 
     @Override
     public void performAction(Action action, Duration timeout) {
+        performedActions.add(action);
         if (action instanceof Migration move && !move.toHost().isEmpty()) {
             hostsByVm.put(move.vmId(), move.toHost());
         } else if (action instanceof HostChange change) {

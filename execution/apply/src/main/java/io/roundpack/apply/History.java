@@ -103,6 +103,7 @@ final class History {
     private final Set<String> reenabledHosts = new HashSet<>();
 
     private final Multiset<String> disableCounts = HashMultiset.create();
+    private final Map<String, Instant> disablingTimes = new HashMap<>();
     private final Map<String, Instant> powerOffTimes = new HashMap<>();
     private final Map<Object, String> lastErrors = new HashMap<>();
 
@@ -248,6 +249,7 @@ final class History {
                 hostsToEnable.add(host);
                 disabledHosts.add(host);
                 disableCounts.add(host);
+                disablingTimes.put(host, time);
             }
             case ENABLE -> {
                 forgetDisabledHost(host);
@@ -288,6 +290,11 @@ final class History {
                                 .plus(interval)
                                 .isBefore(now))
                 .toList();
+    }
+
+    /** Requires one of {@link #disabledHosts}. */
+    Instant getDisablingTime(String host) {
+        return requireNonNull(disablingTimes.get(host));
     }
 
     private void forgetDisabledHost(String host) {

@@ -69,6 +69,12 @@ final class HostClusterExecution {
     /** Those that {@link #undoDisabling} has enabled. */
     private final Set<String> restoredHosts = new HashSet<>();
 
+    /** By host, the time of the last disabling that an inventory has shown. */
+    private final Map<String, Instant> shownDisablingTimes = new HashMap<>();
+
+    /** The complete ones that the last inventory does not show yet. */
+    private final List<HostChange> laggingDisablings = new ArrayList<>();
+
     /** By VM, the longest estimate of its planned moves, which a repair uses. */
     private final Map<String, Duration> estimatesByVm = new HashMap<>();
 
@@ -210,7 +216,7 @@ final class HostClusterExecution {
 
     /** Returns whether only another inventory can bring progress. */
     boolean needsPolling() {
-        return (repairDeadline != null && phase == Phase.EXECUTING)
+        return ((repairDeadline != null || !laggingDisablings.isEmpty()) && phase == Phase.EXECUTING)
                 || attempts.values().stream().anyMatch(attempt -> !attempt.isCalling());
     }
 
@@ -283,7 +289,7 @@ final class HostClusterExecution {
                 return;
             }
         }
-        forgetEnabledHosts(newState);
+        checkDisabledHosts(newState, time);
         state = newState;
         phase = Phase.EXECUTING;
         if (!history.isCompared) {
@@ -297,6 +303,10 @@ final class HostClusterExecution {
         }
         confirmActions(newState, inventory, time);
         boolean isStopping = isCancelled || startsAfterWindow;
+        if (isStopping) {
+            laggingDisablings.clear();
+        }
+        laggingDisablings.forEach(newState::addRunningAction);
         boolean isIdle;
         HostDispatcher hosts;
         MoveDispatcher moves;
@@ -310,7 +320,7 @@ final class HostClusterExecution {
             if (!isCancelled) {
                 hosts.repeatPowerOffs(context.clock.instant());
             }
-            isIdle = attempts.isEmpty();
+            isIdle = attempts.isEmpty() && laggingDisablings.isEmpty();
         } while (isIdle && (newEvents.size() > eventCount || moves.skipBlockedMoves()));
         dispatcher = isIdle ? null : moves;
         if (!isIdle || !moves.hasBlockedRepair()) {
@@ -336,20 +346,31 @@ final class HostClusterExecution {
         return undone;
     }
 
-    /** A host that someone else has enabled since its disabling stays on. */
-    private void forgetEnabledHosts(HostClusterState newState) {
+    /**
+     * Finds the disabled hosts that the inventory shows as enabled. Such a host stays on, because someone else has enabled it. If no
+     * inventory has shown it as disabled yet, the platform may only lag, so that is awaited first.
+     */
+    private void checkDisabledHosts(HostClusterState newState, Instant time) {
+        laggingDisablings.clear();
         for (String host : List.copyOf(history.disabledHosts)) {
+            HostChange disabling = new HostChange(HostChange.Kind.DISABLE, host);
             HostChange enabling = new HostChange(HostChange.Kind.ENABLE, host);
-            if (newState.getHostState(host) == Host.State.ON
-                    && !attempts.containsKey(enabling)
-                    && !history.unknownActions.containsKey(enabling)) {
-                addActionEvent(
-                        Kind.FAILED,
-                        ApplyEvent.NO_INDEX,
-                        new HostChange(HostChange.Kind.DISABLE, host),
-                        "The platform shows the host as enabled.");
+            Instant disablingTime = history.getDisablingTime(host);
+            if (newState.getHostState(host) != Host.State.ON) {
+                shownDisablingTimes.put(host, disablingTime);
+            } else if (attempts.containsKey(enabling) || history.unknownActions.containsKey(enabling)) {
+                continue;
+            } else if (!disablingTime.equals(shownDisablingTimes.get(host))
+                    && time.isBefore(disablingTime.plus(getEvidenceTimeout()))) {
+                laggingDisablings.add(disabling);
+            } else {
+                addActionEvent(Kind.FAILED, ApplyEvent.NO_INDEX, disabling, "The platform shows the host as enabled.");
             }
         }
+    }
+
+    private Duration getEvidenceTimeout() {
+        return context.options.pollInterval.multipliedBy(EVIDENCE_POLL_COUNT);
     }
 
     /** Starts the moves that the last inventory allows and that have got a slot since, and returns their number. */
@@ -581,11 +602,7 @@ final class HostClusterExecution {
                 && (change.kind() == HostChange.Kind.POWER_ON
                         || (change.kind() == HostChange.Kind.ENABLE && !history.hostsToEnable.contains(change.host())));
         Attempt attempt = new Attempt(
-                start,
-                context.options.selectTimeout(estimate),
-                context.options.pollInterval.multipliedBy(EVIDENCE_POLL_COUNT),
-                isInherited,
-                startsHost);
+                start, context.options.selectTimeout(estimate), getEvidenceTimeout(), isInherited, startsHost);
         attempts.put(attempt.action, attempt);
     }
 

@@ -180,6 +180,10 @@ class ApprovedGoalsTest extends NightTestBase {
         assertThat(applyPlan().getStatus()).isEqualTo(Status.PART);
         assertThat(platform.calls).hasSize(1);
 
+        options.setDryRun(true);
+        assertThat(joinProblems(applyPlan())).contains("Check the VM of: migrate");
+        options.setDryRun(false);
+
         Files.delete(run.resolve("apply/failures").resolve(FailureFiles.formatName(platform.calls.get(0))));
         platform.fates = action -> Fate.SUCCEED;
         assertThat(joinProblems(applyPlan())).isEmpty();

@@ -333,4 +333,17 @@ class InventoryConditionsTest extends NightTestBase {
         assertThat(joinProblems(applyPlan())).isEmpty();
         assertThat(platform.listOccupants("b")).isEmpty();
     }
+
+    @Test
+    void anInventoryThatLagsBehindADisablingIsAwaited() throws IOException, InterruptedException {
+        solveNight();
+        AtomicInteger lagCount = new AtomicInteger();
+        SimulatedPlatform.SimHost host = platform.getHost("b");
+        platform.beforeInventory =
+                () -> host.isEnabled |= platform.calls.contains(DISABLE) && lagCount.incrementAndGet() <= 3;
+        platform.afterInventory = () -> host.isEnabled &= lagCount.get() == 0;
+
+        assertThat(applyPlan().getStatus()).isEqualTo(Status.ALL);
+        assertThat(platform.calls).containsExactly(WEB_MOVE, DISABLE, POWER_OFF);
+    }
 }

@@ -2,13 +2,14 @@ package io.roundpack.drivers.openstack;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.roundpack.drivers.openstack.ApiClient.Service;
+import io.roundpack.model.BadInputException;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The images whose properties bind a server to its host. Glance is read once, so that its outage does not stop a running apply. */
+/** The images whose properties bind a server to its host. They only spare Nova some rejections, so Glance is read once, and its failure stops nothing. */
 final class ImageRules {
     private static final String PROPERTY_PREFIX = "hw_";
 
@@ -23,12 +24,15 @@ final class ImageRules {
     synchronized Map<String, String> readPinReasons() throws IOException, InterruptedException {
         if (pinReasons == null) {
             Map<String, String> reasons = new HashMap<>();
-            if (client.hasService(Service.IMAGE)) {
+            try {
                 for (boolean isHidden : List.of(false, true)) {
                     String path = "/v2/images?visibility=all&os_hidden=" + isHidden;
                     client.listPages(Service.IMAGE, path, "images", "id", page -> page.has("next"))
                             .forEach(image -> addPinReason(image, reasons));
                 }
+            } catch (IOException | BadInputException e) {
+                // Glance is down, or the region has none. Nova itself checks the image of each server that it is to
+                // move.
             }
             pinReasons = reasons;
         }

@@ -39,6 +39,7 @@ final class MockCloud implements AutoCloseable {
 
     volatile MigrationMode migrationMode = MigrationMode.SUCCEED;
     volatile boolean rejectsServiceUpdates;
+    volatile boolean failsImageList;
     /** The first page of hypervisors is short and has no link, as after Nova has dropped an orphaned node. */
     volatile boolean hasOrphanedNode;
 
@@ -225,6 +226,9 @@ final class MockCloud implements AutoCloseable {
                         : createResponse("service", getEntry(services, id).setAll((ObjectNode) body));
             case "GET /os-aggregates" -> createResponse("aggregates", aggregates);
             case "GET /v2/images" -> {
+                if (failsImageList) {
+                    yield new Response(503, Map.of());
+                }
                 List<Map<String, Object>> page = images.stream()
                         .filter(image -> String.valueOf(image.getOrDefault("os_hidden", false))
                                 .equals(query.get("os_hidden")))

@@ -118,6 +118,13 @@ class OpenStackDriverTest {
     }
 
     @Test
+    void inventoryIsReadWithoutGlance() throws Exception {
+        cloud.failsImageList = true;
+
+        assertThat(readTable(createDriver(), "vms.csv")).hasSize(1 + 5);
+    }
+
+    @Test
     void aPowerOffCountsAsUnsentUntilItsProgramRuns() throws Exception {
         OpenStackDriver driver = createDriverWithProgram();
         Path failureFile = Files.writeString(directory.resolve("failure"), "Not sent");

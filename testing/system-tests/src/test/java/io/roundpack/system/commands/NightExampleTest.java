@@ -66,10 +66,11 @@ class NightExampleTest extends CommandTestBase {
         assertThat(harness.resolvePath("calls")).hasContent("apply nights/2020-01-02/run\nexport --driver");
     }
 
-    @Test
-    void aPowerOffThatFailedOnTwoNightsIsRepeatedOnTheThird() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"The outcome is unknown of: power-off", "Not confirmed: disable"})
+    void aPowerOffThatFailedOnTwoNightsIsRepeatedOnTheThird(String problem) throws IOException {
         writeFile("2020-01-01/run/apply/journal.jsonl", "");
-        writeFile("2020-01-01/run/apply/result.json", "The outcome is unknown of: power-off");
+        writeFile("2020-01-01/run/apply/result.json", problem);
         writeFile("2020-01-02/run/apply/journal.jsonl", "");
         writeFile("2020-01-02/run/apply/result.json", "");
 
