@@ -45,3 +45,18 @@ was above 50, the tests of the modules passed in 19 minutes. The system tests ra
 An interrupted run once left Glance running. It makes itself the leader of a new process group, so it misses a signal to the script's group, and
 a trap does not run after SIGKILL. Each service now has a parent-death signal (`setpriv --pdeathsig`). After SIGKILL to the caller of `run-nights`,
 or to `start-cloud`, no port was open 2 s later.
+
+## A class archive, and more JVMs on the critical path
+
+With more tests, the suite took 25.5 minutes again: 10.4 for the system tests, and most of the rest in a chain of modules that each ran their tests in one JVM.
+
+- **A class archive.** The tests started every command without the archive that an installation has. `run-tests` now creates one from a copy of
+  the distribution, and `ClassArchiveListener` gives it to every `JavaCommand`. In three alternating runs on six cores, `StoredRelease040Test` took
+  129, 131 and 162 CPU seconds without it, and 82, 103 and 104 with it. The JVM requires the archive's jar first on the class path, where Surefire
+  puts a directory, so the listener changes the class path of the children.
+- **Three JVMs** for `packing`, `migration`, `service` and `apply`, which every later module waits for.
+- **A fixed order** of the system tests' classes, with short ones last. That of the file system can differ in each clone.
+- **Modules that do not wait for the tests of their dependencies** were again not built. They would also run beside the tests of the masters, which
+  lose their leader on overloaded cores.
+
+The second pass of [tests with real deadlines](tests-under-load.md) adds about a minute.
