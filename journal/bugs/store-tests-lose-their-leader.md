@@ -5,3 +5,6 @@
 - **Cause.** A pause of over 1.2 s ends any leadership. Drivers and clients continue on the next leader, but the fixture made one attempt.
 - **Fix.** `ReplicaCluster.callLeader` repeats a call after that exception and no other, and `commitRounds` continues with a new epoch. The three tests whose subject is one leader's commit use `commitRoundsInOneTerm`.
 - **Remains.** A test that aims a fault at the leader's index, or asserts that a term lasts, still needs a process that runs during those seconds.
+
+`StalledPreVoteTest` failed once in five overloaded runs for another reason. It counts the pre-votes of the master that has no pending write, and two simultaneous pre-votes stalled both.
+Forcing that made it fail. Now only the first master to write stalls.

@@ -9,15 +9,17 @@ import io.roundpack.store.replicated.proto.ReplicationGrpc;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** The masters that have lost their leader exchange pre-votes, and complete no write of the next term. */
+/** The masters that have lost their leader exchange pre-votes, and one completes no write of the next term. */
 class StalledPreVoteTest extends ReplicaFixture {
     private static final Duration TIMEOUT = Duration.ofMinutes(5);
     private static final int REQUEST_COUNT = 50;
@@ -38,8 +40,12 @@ class StalledPreVoteTest extends ReplicaFixture {
         IntStream.range(0, 3).forEach(this::waitForAppliedEntries);
         int leader = cluster.waitForRecovery();
         Set<Long> writerIds = ConcurrentHashMap.newKeySet();
+        // Two masters with a pending write would both stop sending requests, so only the first to write stalls.
+        AtomicReference<Path> stalledFile = new AtomicReference<>();
         cluster.setSyncListener(path -> {
-            if (path.endsWith("term")) {
+            if (path.endsWith("term")
+                    && !path.startsWith(cluster.getDirectory(leader))
+                    && (stalledFile.compareAndSet(null, path) || path.equals(stalledFile.get()))) {
                 writerIds.add(Thread.currentThread().getId());
                 Uninterruptibles.awaitUninterruptibly(stallEnded);
             }
