@@ -278,7 +278,7 @@ public final class ClusterClient implements AutoCloseable {
     }
 
     public RunDefinition getRunDefinition(String runId) throws IOException {
-        RunDefinition head = callLeader(stub -> stub.getRunDefinition(createRequest(runId)));
+        RunDefinition head = downloadResponse(stub -> stub.getRunDefinition(createRequest(runId)));
         return StoredDefinition.readParts(head, createBlobReader(runId)).expandDefinition();
     }
 
@@ -289,8 +289,10 @@ public final class ClusterClient implements AutoCloseable {
                 .setFirstRound(firstRound)
                 .setTimeoutMillis((int) watchTimeout.toMillis())
                 .build();
-        return connection.startCall(
-                createDeadline().offset(watchTimeout.toMillis(), MILLISECONDS), stub -> stub.watchRun(request));
+        return connection.startDownload(
+                createDeadline().offset(watchTimeout.toMillis(), MILLISECONDS),
+                this::createDeadline,
+                stub -> stub.watchRun(request));
     }
 
     /** Returns whether a leader has responded within the timeout of a probe. It makes no call. */
@@ -361,7 +363,7 @@ public final class ClusterClient implements AutoCloseable {
                     .addAllBlobIds(Lists.transform(ids.subList(blobs.size(), ids.size()), BlobId::bytes))
                     .build();
             for (ByteString content :
-                    callLeader(stub -> stub.readBlobs(request)).getContentsList()) {
+                    downloadResponse(stub -> stub.readBlobs(request)).getContentsList()) {
                 blobs.add(Blob.verifyContent(ids.get(blobs.size()), content, "the cluster's response"));
             }
         }
@@ -390,6 +392,10 @@ public final class ClusterClient implements AutoCloseable {
 
     private <T> T callLeader(Deadline deadline, LeaderConnection.Call<T> call) throws IOException {
         return connection.awaitResponse(connection.startCall(deadline, call));
+    }
+
+    private <T> T downloadResponse(LeaderConnection.Call<T> call) throws IOException {
+        return connection.awaitResponse(connection.startDownload(createDeadline(), this::createDeadline, call));
     }
 
     /** Returns when the usual timeout of a call that starts now ends. */

@@ -31,6 +31,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 
 /** Sends one client's idempotent calls to whichever master is the leader, and repeats them across failovers. */
@@ -67,10 +68,23 @@ final class LeaderConnection implements AutoCloseable {
     }
 
     /** Repeats {@code call} until it succeeds, fails for good or reaches {@code deadline}. See {@link #awaitResponse}. */
-    @SuppressWarnings("CollectionUndefinedEquality") // Identity is intended.
     <T> ListenableFuture<T> startCall(Deadline deadline, Call<T> call) {
-        Deadline end = Comparators.max(deadline, Deadline.after(MIN_TIMEOUT.toNanos(), NANOSECONDS));
-        ListenableFuture<T> response = attemptCall(end, call, 0);
+        Deadline end = applyMinTimeout(deadline);
+        return registerCall(attemptCall(() -> end, call, 0));
+    }
+
+    /** As {@link #startCall}, but each byte of the response moves {@code deadline} to that of {@code deadlineFactory}. */
+    <T> ListenableFuture<T> startDownload(Deadline deadline, Supplier<Deadline> deadlineFactory, Call<T> call) {
+        DownloadTimeout timeout = new DownloadTimeout(applyMinTimeout(deadline), deadlineFactory);
+        return registerCall(attemptCall(timeout::getDeadline, timeout.wrapCall(call, monitor.getTimer()), 0));
+    }
+
+    private static Deadline applyMinTimeout(Deadline deadline) {
+        return Comparators.max(deadline, Deadline.after(MIN_TIMEOUT.toNanos(), NANOSECONDS));
+    }
+
+    @SuppressWarnings("CollectionUndefinedEquality") // Identity is intended.
+    private <T> ListenableFuture<T> registerCall(ListenableFuture<T> response) {
         pendingCalls.add(response);
         response.addListener(() -> pendingCalls.remove(response), directExecutor());
         if (closed.get()) {
@@ -157,13 +171,13 @@ final class LeaderConnection implements AutoCloseable {
         }
     }
 
-    private <T> ListenableFuture<T> attemptCall(Deadline deadline, Call<T> call, int failureCount) {
+    private <T> ListenableFuture<T> attemptCall(Supplier<Deadline> deadline, Call<T> call, int failureCount) {
         return FluentFuture.from(monitor.findLeader())
-                .withTimeout(deadline.timeRemaining(NANOSECONDS), NANOSECONDS, monitor.getTimer())
+                .withTimeout(deadline.get().timeRemaining(NANOSECONDS), NANOSECONDS, monitor.getTimer())
                 .transformAsync(
                         leader -> leader.calls()
                                 .call(() -> call.apply(RunServiceGrpc.newFutureStub(leader.channel())
-                                        .withDeadline(deadline)
+                                        .withDeadline(deadline.get())
                                         .withExecutor(directExecutor()))),
                         directExecutor())
                 .transform(
@@ -178,7 +192,8 @@ final class LeaderConnection implements AutoCloseable {
                         directExecutor());
     }
 
-    private <T> ListenableFuture<T> retryCall(Deadline deadline, Call<T> call, int failureCount, Throwable failure) {
+    private <T> ListenableFuture<T> retryCall(
+            Supplier<Deadline> deadline, Call<T> call, int failureCount, Throwable failure) {
         if (!LeaderMonitor.isTimeout(failure)) {
             lastAttemptFailed = true;
         }
@@ -190,7 +205,7 @@ final class LeaderConnection implements AutoCloseable {
                 || (LeaderMonitor.isCertificateFailure(failure) && monitor.isRefused())
                 || (Status.fromThrowable(failure).getCode() == Status.Code.DATA_LOSS
                         && failureCount >= MAX_DATA_LOSS_RETRY_COUNT)
-                || deadline.timeRemaining(NANOSECONDS) < delay.toNanos()) {
+                || deadline.get().timeRemaining(NANOSECONDS) < delay.toNanos()) {
             return Futures.immediateFailedFuture(failure);
         }
         return Futures.scheduleAsync(() -> attemptCall(deadline, call, failureCount + 1), delay, monitor.getTimer());
