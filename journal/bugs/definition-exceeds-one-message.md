@@ -15,6 +15,6 @@ On three masters of one machine, with the heaps of the manual (48 times the CSV 
 | 250,000 VMs, 16 resources, UUIDs | 41 MiB | 1,945 MiB | 5 GiB | 16 | Exit status 5, since two slots did not finish the moves in 400 s |
 | 68,000 VMs, 48 samples, UUIDs | 24 MiB | 1,145 MiB | 2 GiB | 18 | The same, in 300 s |
 
-**Still open.** That rule covers the stored input, but not always the driver, which may take half of the heap. The first input also failed on masters of 1,250 MiB, which is 20 times its stored size. 250,000 VMs with five resources and short names (15 MiB) retained 430 MiB, where the rule allows 350.
-Decoding the problem once for both phases has left 350 MiB, and on masters of 820 MiB that input was searched, fetched and verified like the two above. A third of that is still protobuf objects, one for each item and VM, which the shards and the plans' rules read.
-`DriverHeapTest` shows it.
+That rule covered the stored input, but not always the driver, which may take half of the heap. The first input also failed on masters of 1,250 MiB, which is 20 times its stored size. 250,000 VMs with five resources and short names (15 MiB) retained 430 MiB, where the rule allows 350.
+Decoding the problem once for both phases has left 350 MiB, and on masters of 820 MiB that input was searched, fetched and verified like the two above.
+[A later fix](driver-exceeds-the-documented-heap.md) left 96 MiB.

@@ -2,6 +2,7 @@ package io.roundpack.runtime;
 
 import com.google.protobuf.ByteString;
 import io.roundpack.engine.merge.CertificateChecker;
+import io.roundpack.model.DecodedProblem;
 import io.roundpack.records.ledger.BoundTreeRecord;
 import io.roundpack.records.ledger.NodeCertificate;
 import io.roundpack.records.packing.BoundCertificate;
@@ -15,7 +16,8 @@ import java.util.Optional;
 public record VerifierChecks(PackingRules rules) implements CertificateChecker {
     /** Creates the checks for a serialized ProblemRecord. */
     public static VerifierChecks parseProblem(ByteString definition) {
-        return new VerifierChecks(PackingRules.parseProblem(definition));
+        return new VerifierChecks(
+                new PackingRules(DecodedProblem.parseSharedProblem(definition).instance()));
     }
 
     @Override

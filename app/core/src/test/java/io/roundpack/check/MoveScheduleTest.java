@@ -9,8 +9,8 @@ import io.roundpack.migration.DeliveredPlan;
 import io.roundpack.migration.MigrationRecords;
 import io.roundpack.migration.MoveLimits;
 import io.roundpack.migration.MovePolicy;
+import io.roundpack.migration.instance.DecodedMigration;
 import io.roundpack.migration.order.MoveTimes;
-import io.roundpack.migration.proto.MigrationRecord;
 import io.roundpack.migration.proto.MigrationState;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.InputOptions;
@@ -159,8 +159,8 @@ class MoveScheduleTest {
             for (int execution = 0; execution < 5; execution++) {
                 executeInRandomOrder(ordered.plan(), schedule, random);
             }
-            MoveTimes times =
-                    new MoveTimes(MigrationRecord.parseFrom(ordered.problem().getMigration()));
+            MoveTimes times = new MoveTimes(
+                    DecodedMigration.parseMigration(ordered.problem().getMigration()));
             assertThat(times.computeExcessSeconds(
                             MigrationState.parseFrom(ordered.content()).getPlans(0)))
                     .as("the duration in the search, with seed %d", seed)

@@ -103,8 +103,6 @@ public final class RoundLoop implements Closeable {
         this.spec = specBlob;
         this.problem = function.createProblem(options.problem());
         this.checker = function.createChecker(options.problem());
-        this.refinementRounds = function.createRefinement(options.problem())
-                .map(refinement -> new RefinementRounds(refinement, options));
         RunStore store = environment.store();
         this.log = CommitLog.openLog(
                 store,
@@ -115,9 +113,12 @@ public final class RoundLoop implements Closeable {
                 new RoundExecutor(environment, options.slotCount(), spec, clock, log, writer, jobChecker, cancellation);
         this.restartsRefinement = !log.isEmpty() && hasCountedPartialRound(store, log.getLastManifest());
         this.isSearched = !log.isEmpty() && hasSearchRound(store, log.getLastManifest());
-        this.state = log.isEmpty()
-                ? executor.commitInitialRound(RoundMerger.createInitialRound(problem, checker, options.planning()))
-                : log.readLastState();
+        // In this order, the temporary memory of round 0 does not add to that of the refinement.
+        MergedRound initialRound =
+                log.isEmpty() ? RoundMerger.createInitialRound(problem, checker, options.planning()) : null;
+        this.refinementRounds = function.createRefinement(options.problem())
+                .map(refinement -> new RefinementRounds(refinement, options));
+        this.state = initialRound == null ? log.readLastState() : executor.commitInitialRound(initialRound);
     }
 
     private static boolean hasSearchRound(RunStore store, Manifest last) throws IOException {

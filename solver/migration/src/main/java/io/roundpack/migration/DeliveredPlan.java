@@ -2,6 +2,7 @@ package io.roundpack.migration;
 
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
+import io.roundpack.migration.instance.DecodedMigration;
 import io.roundpack.migration.instance.MigrationInstance;
 import io.roundpack.migration.order.MoveOrder;
 import io.roundpack.migration.proto.MigrationRecord;
@@ -95,11 +96,12 @@ public record DeliveredPlan(Plan plan, Optional<MoveSummary> moves) {
             // Without moves the only criterion is the host count, which no round increases.
             return content;
         }
-        MigrationRecord record = PackingRecords.parseMessage(
-                MigrationRecord.parser(), completeRecord(workload, stored).getMigration());
+        DecodedMigration migration =
+                DecodedMigration.parseMigration(completeRecord(workload, stored).getMigration());
+        MigrationRecord record = migration.record();
         MigrationState state = PackingRecords.parseMessage(MigrationState.parser(), content);
-        PlanSet plans = new PlanSet(state, record);
-        PlanSet earlier = new PlanSet(PackingRecords.parseMessage(MigrationState.parser(), earlierContent), record);
+        PlanSet plans = new PlanSet(state, migration);
+        PlanSet earlier = new PlanSet(PackingRecords.parseMessage(MigrationState.parser(), earlierContent), migration);
         PlanRecord delivered = earlier.findPlan(earlierHostCount).orElseGet(earlier::selectPlan);
         PlanGoal goal = plans.goal();
         // Under limits on the totals, the site may select the earlier host count again.
@@ -127,8 +129,9 @@ public record DeliveredPlan(Plan plan, Optional<MoveSummary> moves) {
     public static DeliveredPlan fromContent(
             Workload workload, ProblemRecord stored, ByteString content, OptionalInt hostCount) {
         ProblemRecord problem = completeRecord(workload, stored);
-        MigrationRecord record = PackingRecords.parseMessage(MigrationRecord.parser(), problem.getMigration());
-        PlanSet plans = new PlanSet(PackingRecords.parseMessage(MigrationState.parser(), content), record);
+        DecodedMigration migration = DecodedMigration.parseMigration(problem.getMigration());
+        MigrationRecord record = migration.record();
+        PlanSet plans = new PlanSet(PackingRecords.parseMessage(MigrationState.parser(), content), migration);
         PlanRecord selected = hostCount.isPresent() && record.getGoal().getSharesLimits()
                 ? plans.findPlan(hostCount.getAsInt()).orElseGet(plans::selectPlan)
                 : plans.selectPlan();

@@ -119,7 +119,7 @@ record MigrationBudget(int itemCount, boolean limitsMoves, boolean hasCosts) {
     MigrationBudget(MigrationInstance migrationInstance) {
         this(
                 migrationInstance.getItemCount(),
-                new PlanGoal(migrationInstance.getRecord()).hasLimit(),
+                new PlanGoal(migrationInstance.getMigration()).hasLimit(),
                 migrationInstance.getInstance().getHostSupply().hasCosts());
     }
 

@@ -1,6 +1,7 @@
 package io.roundpack.migration;
 
 import com.google.protobuf.ByteString;
+import io.roundpack.model.DecodedProblem;
 import io.roundpack.records.packing.ProblemRecord;
 import io.roundpack.search.Refinement;
 import io.roundpack.search.Solution;
@@ -10,7 +11,11 @@ import java.util.function.BooleanSupplier;
 interface MigrationPhase extends Refinement {
     /** {@code record} must have a migration phase. */
     static MigrationPhase fromRecord(ProblemRecord record) {
-        return record.hasFailureRules() ? new RuleMigration(record) : new MigrationProblem(record);
+        return fromProblem(DecodedProblem.fromRecord(record));
+    }
+
+    static MigrationPhase fromProblem(DecodedProblem problem) {
+        return problem.record().hasFailureRules() ? new RuleMigration(problem) : new MigrationProblem(problem);
     }
 
     /**

@@ -13,6 +13,7 @@ import io.roundpack.migration.proto.MigrationTask;
 import io.roundpack.migration.proto.Obstacle;
 import io.roundpack.migration.search.HostMatcher;
 import io.roundpack.migration.shards.ShardSearch;
+import io.roundpack.model.DecodedProblem;
 import io.roundpack.model.PackingRecords;
 import io.roundpack.model.Placement;
 import io.roundpack.packing.node.SeededRandom;
@@ -53,7 +54,11 @@ public final class MigrationProblem implements MigrationPhase {
 
     /** {@code record} must have a migration phase, and no failure rules. */
     public MigrationProblem(ProblemRecord record) {
-        migrationInstance = new MigrationInstance(record);
+        this(DecodedProblem.fromRecord(record));
+    }
+
+    MigrationProblem(DecodedProblem problem) {
+        migrationInstance = new MigrationInstance(problem);
         countingBound = new MoveBound(migrationInstance);
         migrationBudget = new MigrationBudget(migrationInstance);
         model = Suppliers.memoize(() -> new HostModel(migrationInstance));
@@ -61,8 +66,10 @@ public final class MigrationProblem implements MigrationPhase {
 
     /** Returns the migration phase of a serialized {@link ProblemRecord}, if it has one. */
     public static Optional<Refinement> parse(ByteString definition) {
-        ProblemRecord record = PackingRecords.parseSharedProblem(definition);
-        return record.getMigration().isEmpty() ? Optional.empty() : Optional.of(MigrationPhase.fromRecord(record));
+        DecodedProblem problem = DecodedProblem.parseSharedProblem(definition);
+        return problem.record().getMigration().isEmpty()
+                ? Optional.empty()
+                : Optional.of(MigrationPhase.fromProblem(problem));
     }
 
     /** Returns whether the non-empty {@code content} holds more than bounds and the incumbent with an order of its moves. */
@@ -96,7 +103,7 @@ public final class MigrationProblem implements MigrationPhase {
                     MAX_COST_RESERVE_SHARE);
         }
         return new Reserve(
-                new PlanGoal(migrationInstance.getRecord()).hasLimit()
+                new PlanGoal(migrationInstance.getMigration()).hasLimit()
                         ? LIMITED_RESERVED_ROUND_COUNT
                         : RESERVED_ROUND_COUNT,
                 migrationBudget.computeReservedBudget(limits),
@@ -215,12 +222,15 @@ public final class MigrationProblem implements MigrationPhase {
                         loadShardSearch(parsed, state.incumbent()), () -> startShardSearch(parsed, state.incumbent()))
                 : merger.mergeResults(selectMinHostCount(parsed, state.incumbent()));
         return new Solution(
-                new PlanSet(merged, migrationInstance.getRecord()).selectPlan().getMovesCount(), merged.toByteString());
+                new PlanSet(merged, migrationInstance.getMigration())
+                        .selectPlan()
+                        .getMovesCount(),
+                merged.toByteString());
     }
 
     @Override
     public int getDeliveredObjective(SearchState state) {
-        return new PlanSet(parseState(state), migrationInstance.getRecord())
+        return new PlanSet(parseState(state), migrationInstance.getMigration())
                 .selectPlan()
                 .getHostCount();
     }
@@ -260,7 +270,7 @@ public final class MigrationProblem implements MigrationPhase {
     }
 
     private boolean hasObstacle(SearchState state) {
-        return new PlanSet(parseState(state), migrationInstance.getRecord())
+        return new PlanSet(parseState(state), migrationInstance.getMigration())
                         .selectPlan()
                         .getObstacle()
                 != Obstacle.NO_OBSTACLE;
@@ -289,7 +299,7 @@ public final class MigrationProblem implements MigrationPhase {
 
     private Findings createFindings(MigrationState state, Solution incumbent, long seed) {
         return new Findings(
-                new PlanSet(state, migrationInstance.getRecord()),
+                new PlanSet(state, migrationInstance.getMigration()),
                 createBounds(state),
                 toPlacement(incumbent),
                 new SeededRandom(seed));

@@ -2,6 +2,7 @@ package io.roundpack.migration;
 
 import static io.roundpack.migration.columns.Auction.CostFunction.TEMPORARY_HOST_COST;
 
+import io.roundpack.migration.instance.DecodedMigration;
 import io.roundpack.migration.order.MoveTimes;
 import io.roundpack.migration.proto.GoalRecord;
 import io.roundpack.migration.proto.MigrationRecord;
@@ -11,7 +12,7 @@ import io.roundpack.migration.proto.PlanRecord;
 import java.util.Comparator;
 
 /** The one definition of which plan is better, for one cluster and for the sum over several. See docs/planning.md. */
-record PlanGoal(MigrationRecord record) {
+record PlanGoal(DecodedMigration migration) {
 
     private static final double WINDOW_AIM_SHARE = 1.25;
 
@@ -56,13 +57,17 @@ record PlanGoal(MigrationRecord record) {
                 + TEMPORARY_HOST_COST * (plan.getTemporaryHostCount() + plan.getOverfilledHostCount());
     }
 
+    MigrationRecord record() {
+        return migration.record();
+    }
+
     int getMaxMoves() {
-        return record.hasMaxMoves() ? record.getMaxMoves() : Integer.MAX_VALUE;
+        return record().hasMaxMoves() ? record().getMaxMoves() : Integer.MAX_VALUE;
     }
 
     /** Returns whether a limit on the number or the duration of the moves may exclude a plan. */
     boolean hasLimit() {
-        return record.hasMaxMoves() || record.getSchedule().hasWindowSeconds();
+        return record().hasMaxMoves() || record().getSchedule().hasWindowSeconds();
     }
 
     boolean isWithinLimits(PlanRecord plan) {
@@ -71,22 +76,24 @@ record PlanGoal(MigrationRecord record) {
 
     /** Returns the moves at which to aim. A window is likely to allow a few more than {@code plan} has, the best within it. */
     int estimateMoveLimit(PlanRecord plan) {
-        return record.getSchedule().hasWindowSeconds()
+        return record().getSchedule().hasWindowSeconds()
                 ? Math.min(getMaxMoves(), (int) (WINDOW_AIM_SHARE * plan.getMovesCount()))
                 : getMaxMoves();
     }
 
     long computeExcessSeconds(PlanRecord plan) {
-        return new MoveTimes(record).computeExcessSeconds(plan);
+        return new MoveTimes(migration).computeExcessSeconds(plan);
     }
 
     /** Returns the scaled memory of all moves, or 0 if memory is not a resource. */
     double sumMemory(PlanRecord plan) {
         double memory = 0;
-        if (record.getGoal().hasMemoryDimension()) {
+        if (record().getGoal().hasMemoryDimension()) {
             for (MoveRecord move : plan.getMovesList()) {
-                memory += (double)
-                        record.getVms(move.getVm()).getDemands(record.getGoal().getMemoryDimension());
+                memory += (double) migration
+                        .vms()
+                        .get(move.getVm())
+                        .demands[record().getGoal().getMemoryDimension()];
             }
         }
         return memory;
@@ -94,7 +101,7 @@ record PlanGoal(MigrationRecord record) {
 
     /** Returns the cost, in moves, of moves that cost {@code moveCost} and copy the scaled {@code memory}. */
     double computeCost(int moveCost, double memory) {
-        return moveCost + record.getGoal().getMemoryCost() * memory;
+        return moveCost + record().getGoal().getMemoryCost() * memory;
     }
 
     double computeCost(PlanRecord plan) {
@@ -103,7 +110,9 @@ record PlanGoal(MigrationRecord record) {
 
     /** Returns the greatest host count at which a plan can be without an obstacle. */
     int getExistingHostLimit() {
-        return record.getGoal().hasExistingHostLimit() ? record.getGoal().getExistingHostLimit() : Integer.MAX_VALUE;
+        return record().getGoal().hasExistingHostLimit()
+                ? record().getGoal().getExistingHostLimit()
+                : Integer.MAX_VALUE;
     }
 
     boolean hasAvoidableObstacle(PlanRecord plan) {
@@ -112,7 +121,7 @@ record PlanGoal(MigrationRecord record) {
 
     /** Returns whether a site may have to select a plan for its few moves, although another ranks above it here. */
     boolean needsAlternatives() {
-        return record.hasMaxMoves() && record.getGoal().getSharesLimits();
+        return record().hasMaxMoves() && record().getGoal().getSharesLimits();
     }
 
     /** Returns whether a plan with these counts, without an obstacle and within the window, would be delivered instead of {@code plan}. */
@@ -145,8 +154,8 @@ record PlanGoal(MigrationRecord record) {
 
     Score computeScore(PlanRecord plan) {
         return new Score(
-                plan.getHostCount() * (1L + record.getGoal().getExtraWeight()),
-                Math.max(0, plan.getHostCount() - record.getGoal().getHostLimit()),
+                plan.getHostCount() * (1L + record().getGoal().getExtraWeight()),
+                Math.max(0, plan.getHostCount() - record().getGoal().getHostLimit()),
                 plan.getObstacle() == Obstacle.MISSING_HOST ? 1 : 0,
                 plan.getObstacle() == Obstacle.OVERFILLED_HOST ? 1 : 0,
                 plan.getMovesCount(),
@@ -156,7 +165,7 @@ record PlanGoal(MigrationRecord record) {
 
     /** Orders the candidates for delivery, best first. {@code maxHostCount} is a further limit on their hosts. */
     Comparator<Score> orderScores(int maxHostCount) {
-        GoalRecord goal = record.getGoal();
+        GoalRecord goal = record().getGoal();
         return Comparator.<Score>comparingInt(score -> Math.max(0, score.moveCount - getMaxMoves()))
                 .thenComparingLong(Score::excessSeconds)
                 .thenComparingInt(Score::missingCount)

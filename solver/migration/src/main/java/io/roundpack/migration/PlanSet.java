@@ -5,8 +5,8 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
+import io.roundpack.migration.instance.DecodedMigration;
 import io.roundpack.migration.instance.HostTable;
-import io.roundpack.migration.proto.MigrationRecord;
 import io.roundpack.migration.proto.MigrationState;
 import io.roundpack.migration.proto.Obstacle;
 import io.roundpack.migration.proto.PlanRecord;
@@ -25,8 +25,8 @@ import java.util.TreeMap;
  * @param alternatives the other plans with fewer moves than any on at most as many hosts, if the goal needs them
  */
 record PlanSet(List<PlanRecord> plans, List<PlanRecord> alternatives, PlanGoal goal) {
-    PlanSet(MigrationState state, MigrationRecord record) {
-        this(state.getPlansList(), state.getAlternativesList(), new PlanGoal(record));
+    PlanSet(MigrationState state, DecodedMigration migration) {
+        this(state.getPlansList(), state.getAlternativesList(), new PlanGoal(migration));
     }
 
     /** Among plans with equal hosts and cost, the one that moves less memory stays, or else the earlier one. */

@@ -10,6 +10,7 @@ import io.roundpack.migration.instance.MoveBound;
 import io.roundpack.migration.proto.MigrationResult;
 import io.roundpack.migration.proto.MigrationState;
 import io.roundpack.migration.proto.PlanRecord;
+import io.roundpack.model.DecodedProblem;
 import io.roundpack.model.HostAssignment;
 import io.roundpack.model.PackingRecords;
 import io.roundpack.packing.node.SeededRandom;
@@ -64,7 +65,7 @@ final class RuleMigration implements MigrationPhase {
      */
     private record InnerPhase(Solution incumbent, MigrationProblem problem, Solution start, long digest) {}
 
-    private final ProblemRecord record;
+    private final DecodedProblem problem;
     private final MigrationInstance migrationInstance;
     private final Supplier<RuleModel> model;
     /** Serves the calls that do not depend on the virtual items. */
@@ -72,13 +73,13 @@ final class RuleMigration implements MigrationPhase {
 
     private volatile @Nullable InnerPhase lastPhase;
 
-    RuleMigration(ProblemRecord record) {
-        this.record = record;
-        ProblemRecord plainRecord = record.toBuilder().clearFailureRules().build();
-        migrationInstance = new MigrationInstance(plainRecord);
-        plainProblem = Suppliers.memoize(() -> new MigrationProblem(plainRecord));
+    RuleMigration(DecodedProblem problem) {
+        this.problem = problem;
+        DecodedProblem plain = problem.withoutFailureRules();
+        migrationInstance = new MigrationInstance(plain);
+        plainProblem = Suppliers.memoize(() -> new MigrationProblem(plain));
         model = Suppliers.memoize(() -> new RuleModel(
-                PackingRecords.toInstance(record),
+                problem.instance(),
                 migrationInstance.copyOrigins(),
                 IntStream.range(0, migrationInstance.getItemCount())
                         .map(migrationInstance::getMoveCost)
@@ -89,7 +90,7 @@ final class RuleMigration implements MigrationPhase {
         InnerPhase phase = lastPhase;
         if (phase == null || !phase.incumbent.equals(incumbent)) {
             ReservedInstance reserved = ReservedInstance.fromAssignment(model.get(), toAssignment(incumbent));
-            ProblemRecord relaxed = RelaxedRecords.relaxRecord(record, reserved.instance());
+            ProblemRecord relaxed = RelaxedRecords.relaxRecord(problem, reserved.instance());
             Hasher hasher = Hashing.farmHashFingerprint64().newHasher();
             relaxed.getRestrictionsList().forEach(restriction -> hasher.putBytes(restriction.toByteArray()));
             relaxed.getItemsList().stream()
@@ -341,7 +342,7 @@ final class RuleMigration implements MigrationPhase {
     private boolean canUseRelaxedPlans(Solution incumbent, long maxBudget) {
         return maxBudget >= MIN_REPAIR_WORK_PER_ITEM * migrationInstance.getItemCount()
                 || !new MigrationBudget(migrationInstance).usesShards()
-                || record.getFailureRules().getSpreadGroupsCount() == 0
+                || problem.record().getFailureRules().getSpreadGroupsCount() == 0
                 || excludesObjective(incumbent.objective());
     }
 
@@ -375,7 +376,7 @@ final class RuleMigration implements MigrationPhase {
     }
 
     private PlanSet readPlans(MigrationState state) {
-        return new PlanSet(state, migrationInstance.getRecord());
+        return new PlanSet(state, migrationInstance.getMigration());
     }
 
     private static MigrationState parseState(ByteString content) {

@@ -3,7 +3,7 @@ package io.roundpack.migration;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.roundpack.migration.PlanGoal.Score;
-import io.roundpack.migration.proto.MigrationRecord;
+import io.roundpack.migration.instance.DecodedMigration;
 import io.roundpack.migration.proto.MigrationState;
 import io.roundpack.migration.proto.PlanRecord;
 import io.roundpack.model.PackingRecords;
@@ -39,8 +39,7 @@ public final class SitePlans {
         }
 
         private PlanSet parsePlans() {
-            return new PlanSet(
-                    parseState(), PackingRecords.parseMessage(MigrationRecord.parser(), problem.getMigration()));
+            return new PlanSet(parseState(), DecodedMigration.parseMigration(problem.getMigration()));
         }
     }
 

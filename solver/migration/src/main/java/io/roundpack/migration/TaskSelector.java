@@ -89,7 +89,7 @@ final class TaskSelector {
     TaskSelector(MigrationState state, MoveBounds bounds, int minHostCount, int round) {
         migrationInstance = bounds.migrationInstance();
         migrationBudget = new MigrationBudget(migrationInstance);
-        plans = new PlanSet(state, migrationInstance.getRecord());
+        plans = new PlanSet(state, migrationInstance.getMigration());
         this.state = state;
         this.bounds = bounds;
         this.minHostCount = minHostCount;
@@ -109,7 +109,7 @@ final class TaskSelector {
 
     /** Returns a search on the incumbent's host count, and on more if such a plan may be delivered. */
     MigrationTask selectFallback() {
-        boolean needsRows = new PlanGoal(migrationInstance.getRecord()).hasLimit() || table.isDecisive();
+        boolean needsRows = new PlanGoal(migrationInstance.getMigration()).hasLimit() || table.isDecisive();
         if (!needsRows && migrationBudget.usesShards() && plans.plans().isEmpty()) {
             // A short repair of a large instance often fails, and the incumbent would then be the plan.
             return selectExchanges(minHostCount, 1).get(0);
@@ -180,7 +180,7 @@ final class TaskSelector {
     private List<MigrationTask> selectPlanTasks(int taskCount, int slotCount) {
         PlanRecord selected = plans.selectPlan();
         if (round <= LAST_LIMIT_ROUND
-                && new PlanGoal(migrationInstance.getRecord()).hasLimit()
+                && new PlanGoal(migrationInstance.getMigration()).hasLimit()
                 && (!plans.isWithinLimit(selected) || selected.getHostCount() > minHostCount)) {
             List<MigrationTask> tasks = selectLimitTasks(selected, taskCount);
             if (!tasks.isEmpty()) {
@@ -362,7 +362,7 @@ final class TaskSelector {
         List<PlanRecord> front = plans.plans();
         if (!migrationBudget.isRegion()
                 || round > LAST_REDUCTION_ROUND
-                || new PlanGoal(migrationInstance.getRecord()).hasLimit()
+                || new PlanGoal(migrationInstance.getMigration()).hasLimit()
                 || !migrationBudget.suitsPatternLp(minHostCount
                         / migrationInstance.getInstance().getHostSupply().getMeanCost())
                 || front.size() < 2

@@ -38,7 +38,7 @@ record TradeOffTable(MoveBounds bounds, int minHostCount) {
     }
 
     private boolean hasLimit() {
-        return new PlanGoal(bounds.migrationInstance().getRecord()).hasLimit();
+        return new PlanGoal(bounds.migrationInstance().getMigration()).hasLimit();
     }
 
     /** Returns whether a price or a site may select any row, so that the table needs them all. */

@@ -27,13 +27,13 @@ final class WindowPlans {
      */
     static List<PlanRecord> createPlans(
             MigrationInstance migrationInstance, int[] placement, SeededRandom random, WorkBudget budget) {
-        PlanGoal goal = new PlanGoal(migrationInstance.getRecord());
+        PlanGoal goal = new PlanGoal(migrationInstance.getMigration());
         PlanRecord plan = MoveOrder.createPlan(migrationInstance, placement, random, budget);
         if (goal.computeExcessSeconds(plan) == 0) {
             return List.of(plan);
         }
         PartialPlacements parts = new PartialPlacements(migrationInstance, placement, random, budget);
-        MoveTimes times = new MoveTimes(migrationInstance.getRecord());
+        MoveTimes times = new MoveTimes(migrationInstance.getMigration());
         long windowSeconds = migrationInstance.getRecord().getSchedule().getWindowSeconds();
         PlanRecord best = null;
         boolean isWithinWindow = false;

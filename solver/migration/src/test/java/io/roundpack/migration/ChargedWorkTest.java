@@ -211,7 +211,7 @@ class ChargedWorkTest {
             counter.instrumentNode(model.node);
             MigrationState state = MigrationState.getDefaultInstance();
             Findings findings = new Findings(
-                    new PlanSet(state, model.migrationInstance.getRecord()),
+                    new PlanSet(state, model.migrationInstance.getMigration()),
                     new MoveBounds(model.migrationInstance, new MoveBound(model.migrationInstance), List.of()),
                     new Placement(types.assignItems(incumbent.getHosts())),
                     random);

@@ -96,7 +96,7 @@ class LargePlanOrderTest {
     void aPartThatNearlyFillsTheWindowIsFoundWithFewOrders() {
         WorkBudget orderBudget = new WorkBudget(0);
         MigrationInstance tight = createInstance(ScheduleRecord.newBuilder().setWindowSeconds(60));
-        long fullSeconds = new MoveTimes(tight.getRecord())
+        long fullSeconds = new MoveTimes(tight.getMigration())
                 .computeSeconds(MoveOrder.createPlan(tight, PLACEMENT, new SeededRandom(1), orderBudget));
         int windowSeconds = (int) (0.85 * (double) fullSeconds);
         MigrationInstance migrationInstance =
@@ -107,7 +107,7 @@ class LargePlanOrderTest {
 
         assertThat(plans).hasSize(2);
         replayMoves(plans.get(1));
-        assertThat(new MoveTimes(migrationInstance.getRecord()).computeSeconds(plans.get(1)))
+        assertThat(new MoveTimes(migrationInstance.getMigration()).computeSeconds(plans.get(1)))
                 .isBetween((long) (0.95 * windowSeconds), (long) windowSeconds);
         assertThat(budget.getUsed()).isLessThan(5 * orderBudget.getUsed());
     }

@@ -173,7 +173,7 @@ class MigrationProblemTest {
 
         phase.runRound(tasks.stream().filter(task -> !task.isStandalone()).toList());
 
-        MoveTimes times = new MoveTimes(phase.migrationInstance.getRecord());
+        MoveTimes times = new MoveTimes(phase.migrationInstance.getMigration());
         assertThat(tasks).anyMatch(HeuristicTask::isStandalone);
         assertThat(phase.parseState().getPlansList())
                 .filteredOn(plan -> times.computeExcessSeconds(plan) == 0)
@@ -277,7 +277,7 @@ class MigrationProblemTest {
         phase.runRound(shortenTasks(phase.planRound(1)));
 
         MigrationState state = phase.parseState();
-        PlanRecord plan = new PlanSet(state, phase.migrationInstance.getRecord()).selectPlan();
+        PlanRecord plan = new PlanSet(state, phase.migrationInstance.getMigration()).selectPlan();
         int hostBound = new MoveBounds(
                         phase.migrationInstance, new MoveBound(phase.migrationInstance), state.getCertificatesList())
                 .computeHostBound(plan.getHostCount());

@@ -29,7 +29,7 @@ class RepackSearchTest {
             new PackingProblem(record).createInitialState().state().incumbent().content());
     private final int hostCount = incumbent.getHostCount();
     private final Findings findings = new Findings(
-            new PlanSet(MigrationState.getDefaultInstance(), migrationInstance.getRecord()),
+            new PlanSet(MigrationState.getDefaultInstance(), migrationInstance.getMigration()),
             new MoveBounds(migrationInstance, new MoveBound(migrationInstance), List.of()),
             incumbent,
             new SeededRandom(1));

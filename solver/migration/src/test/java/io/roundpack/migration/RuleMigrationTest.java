@@ -6,6 +6,7 @@ import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.roundpack.migration.bound.MoveBounds;
+import io.roundpack.migration.instance.DecodedMigration;
 import io.roundpack.migration.instance.MigrationInstance;
 import io.roundpack.migration.instance.MoveBound;
 import io.roundpack.migration.proto.HostState;
@@ -178,7 +179,7 @@ class RuleMigrationTest {
             throws InvalidProtocolBufferException {
         ByteString content =
                 MigrationPhase.fromRecord(record).computeFallback(incumbent, ByteString.EMPTY, 0, () -> true);
-        return new PlanSet(MigrationState.parseFrom(content), MigrationRecord.parseFrom(record.getMigration()))
+        return new PlanSet(MigrationState.parseFrom(content), DecodedMigration.parseMigration(record.getMigration()))
                 .selectPlan();
     }
 

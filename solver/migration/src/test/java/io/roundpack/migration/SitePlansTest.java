@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Lists;
 import com.sun.management.ThreadMXBean;
 import io.roundpack.migration.PlanGoal.Score;
+import io.roundpack.migration.instance.DecodedMigration;
 import io.roundpack.migration.proto.MigrationRecord;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
@@ -67,7 +68,8 @@ class SitePlansTest {
             if (random.nextBoolean()) {
                 record.getGoalBuilder().setHostPrice(random.nextInt(10));
             }
-            Comparator<Score> order = new PlanGoal(record.build()).orderScores(3 + random.nextInt(15));
+            Comparator<Score> order =
+                    new PlanGoal(new DecodedMigration(record.build(), List.of())).orderScores(3 + random.nextInt(15));
 
             List<Integer> planIndexes = SitePlans.selectPlanIndexes(fronts, order);
 

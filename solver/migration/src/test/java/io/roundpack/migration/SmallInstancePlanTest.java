@@ -102,7 +102,7 @@ class SmallInstancePlanTest {
             MigrationInstance migrationInstance = new MigrationInstance(small.record);
             for (int method = 0; method < successCounts.length && hostCount < MAX_HOST_COUNT; method++) {
                 Findings findings = new Findings(
-                        new PlanSet(MigrationState.getDefaultInstance(), migrationInstance.getRecord()),
+                        new PlanSet(MigrationState.getDefaultInstance(), migrationInstance.getMigration()),
                         new MoveBounds(migrationInstance, new MoveBound(migrationInstance), List.of()),
                         small.findPlacement(hostCount),
                         new SeededRandom(seed));
@@ -209,7 +209,7 @@ class SmallInstancePlanTest {
                 ? problem.computeFallback(incumbent, ByteString.EMPTY, 0, () -> false)
                 : runRounds(problem, incumbent);
         return new PlanSet(
-                PackingRecords.parseMessage(MigrationState.parser(), content), migrationInstance.getRecord());
+                PackingRecords.parseMessage(MigrationState.parser(), content), migrationInstance.getMigration());
     }
 
     private static ByteString runRounds(MigrationProblem problem, Solution incumbent) {

@@ -42,7 +42,7 @@ class WindowStepsTest {
         PlanRecord plan = MoveOrder.createPlan(
                 migrationInstance, new int[] {1, 1, 1}, new SeededRandom(1), new WorkBudget(1_000_000));
 
-        assertThat(new MoveTimes(migrationInstance.getRecord()).computeExcessSeconds(plan))
+        assertThat(new MoveTimes(migrationInstance.getMigration()).computeExcessSeconds(plan))
                 .isZero();
         assertThat(plan.getMovesList())
                 .extracting(MoveRecord::getStep)

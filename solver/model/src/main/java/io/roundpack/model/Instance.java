@@ -161,6 +161,16 @@ public final class Instance {
         return demands[item].clone();
     }
 
+    /** As {@link #copyDemands}, for a caller that retains the array and never modifies it. */
+    public long[] getSharedDemands(int item) {
+        return demands[item];
+    }
+
+    /** As {@link #copyConflictGroups}, for a caller that retains the array and never modifies it. */
+    public int[] getSharedConflictGroups(int item) {
+        return conflictGroups[item];
+    }
+
     public ConflictGroups getConflictGroups() {
         return groupIndex;
     }

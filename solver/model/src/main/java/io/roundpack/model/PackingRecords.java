@@ -1,61 +1,33 @@
 package io.roundpack.model;
 
-import com.google.common.collect.MapMaker;
 import com.google.common.primitives.ImmutableIntArray;
 import com.google.common.primitives.ImmutableLongArray;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.ExtensionRegistryLite;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import com.google.protobuf.WireFormat;
 import io.roundpack.records.packing.FailureRulesRecord;
 import io.roundpack.records.packing.FinalHostsRecord;
 import io.roundpack.records.packing.ItemRecord;
 import io.roundpack.records.packing.PlacementRecord;
 import io.roundpack.records.packing.ProblemRecord;
 import io.roundpack.records.packing.RestrictionRecord;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Converts instances and placements to and from their stored form. */
 public final class PackingRecords {
-    /**
-     * The two phases of a run are built from the same bytes, and each retains what it has decoded, so they share it. Keys are compared
-     * by identity, and an entry lives only as long as its value is in use.
-     */
-    private static final Map<ByteString, ProblemRecord> RECORDS = createWeakMap();
-
-    private static final Map<ProblemRecord, Instance> INSTANCES = createWeakMap();
-
     private PackingRecords() {}
-
-    private static <K, V> Map<K, V> createWeakMap() {
-        return new MapMaker().weakKeys().weakValues().makeMap();
-    }
-
-    /** Decodes a serialized {@link ProblemRecord}, or returns the record that is in use for this object. */
-    public static ProblemRecord parseSharedProblem(ByteString definition) {
-        return getOrCompute(RECORDS, definition, bytes -> parseMessage(ProblemRecord.parser(), bytes));
-    }
-
-    /** As {@link #toInstance}, or returns the instance that is in use for this object. */
-    public static Instance toSharedInstance(ProblemRecord record) {
-        return getOrCompute(INSTANCES, record, PackingRecords::toInstance);
-    }
-
-    private static <K, V> V getOrCompute(Map<K, V> values, K key, Function<K, V> function) {
-        V value = values.get(key);
-        if (value == null) {
-            value = function.apply(key);
-            values.put(key, value);
-        }
-        return value;
-    }
 
     public static ProblemRecord toRecord(Instance instance) {
         ProblemRecord.Builder record = ProblemRecord.newBuilder();
@@ -128,21 +100,24 @@ public final class PackingRecords {
     }
 
     public static Instance toInstance(ProblemRecord record) {
+        DecodedProblem.ItemRows items = new DecodedProblem.ItemRows();
+        record.getItemsList().forEach(items::addItem);
+        return toInstance(record, items);
+    }
+
+    /** Ignores the items of {@code record}. */
+    static Instance toInstance(ProblemRecord record, DecodedProblem.ItemRows items) {
         Instance instance = new Instance(
                 Longs.toArray(record.getCapacitiesList()),
-                record.getItemsList().stream()
-                        .map(item -> Longs.toArray(item.getDemandsList()))
-                        .toArray(long[][]::new),
-                record.getItemsList().stream()
-                        .map(item -> Ints.toArray(item.getConflictGroupsList()))
-                        .toArray(int[][]::new),
-                toHostSupply(record));
+                items.demands.toArray(long[][]::new),
+                items.conflictGroups.toArray(int[][]::new),
+                toHostSupply(record, items.restrictions.build()));
         return record.hasFailureRules()
                 ? instance.withFailureRules(toFailureRules(record.getFailureRules()))
                 : instance;
     }
 
-    private static HostSupply toHostSupply(ProblemRecord record) {
+    private static HostSupply toHostSupply(ProblemRecord record, ImmutableIntArray restrictions) {
         return new HostSupply(
                 record.getHostTypesList().stream()
                         .map(type -> new HostType(
@@ -154,7 +129,7 @@ public final class PackingRecords {
                 record.getRestrictionsList().stream()
                         .map(restriction -> toTypeSet(restriction, record.getHostTypesCount()))
                         .toList(),
-                ImmutableIntArray.copyOf(record.getItemsList().stream().mapToInt(ItemRecord::getRestriction)),
+                restrictions,
                 record.getMinHostCount());
     }
 
@@ -234,14 +209,51 @@ public final class PackingRecords {
 
     /** The message's fields of the type {@code bytes} share the memory of {@code bytes}. */
     public static <T> T parseMessage(Parser<T> parser, ByteString bytes) {
-        CodedInputStream input = bytes.newCodedInput();
-        input.enableAliasing(true);
+        CodedInputStream input = createAliasingInput(bytes);
         try {
             T message = parser.parseFrom(input);
             input.checkLastTagWas(0);
             return message;
         } catch (InvalidProtocolBufferException e) {
-            throw new IllegalArgumentException("A packing payload of " + bytes.size() + " bytes is malformed.", e);
+            throw createMalformedException(bytes, e);
         }
+    }
+
+    /**
+     * As {@link #parseMessage}, but passes each element of the repeated message field {@code fieldNumber} to {@code consumer}, so
+     * that they are never all in memory. {@code builder} receives the other fields.
+     */
+    public static <T extends MessageLite> void parseElements(
+            ByteString bytes, MessageLite.Builder builder, int fieldNumber, Parser<T> parser, Consumer<T> consumer) {
+        CodedInputStream input = bytes.newCodedInput();
+        int unmergedOffset = 0;
+        try {
+            for (int offset = 0; offset < bytes.size(); offset = input.getTotalBytesRead()) {
+                int tag = input.readTag();
+                if (WireFormat.getTagFieldNumber(tag) == fieldNumber
+                        && WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_LENGTH_DELIMITED) {
+                    if (unmergedOffset < offset) {
+                        builder.mergeFrom(createAliasingInput(bytes.substring(unmergedOffset, offset)));
+                    }
+                    consumer.accept(input.readMessage(parser, ExtensionRegistryLite.getEmptyRegistry()));
+                    unmergedOffset = input.getTotalBytesRead();
+                } else if (!input.skipField(tag)) {
+                    input.checkLastTagWas(0);
+                }
+            }
+            builder.mergeFrom(createAliasingInput(bytes.substring(unmergedOffset)));
+        } catch (IOException e) {
+            throw createMalformedException(bytes, e);
+        }
+    }
+
+    private static CodedInputStream createAliasingInput(ByteString bytes) {
+        CodedInputStream input = bytes.newCodedInput();
+        input.enableAliasing(true);
+        return input;
+    }
+
+    private static IllegalArgumentException createMalformedException(ByteString bytes, IOException cause) {
+        return new IllegalArgumentException("A packing payload of " + bytes.size() + " bytes is malformed.", cause);
     }
 }

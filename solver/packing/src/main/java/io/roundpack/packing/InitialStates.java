@@ -30,7 +30,7 @@ final class InitialStates {
     static Solution createSolution(ProblemRecord record, RootTypes rootTypes) {
         PackingNode root = rootTypes.getNode();
         if (record.getCurrentHostsCount() == 0) {
-            return PackingProblem.toSolution(rootTypes, packItems(record, root));
+            return PackingProblem.toSolution(rootTypes, packItems(record, rootTypes));
         }
         if (HostPrices.isNearRegion(rootTypes, record)) {
             // First fit would move nearly every item, and a run that ends early would need many seconds to order those
@@ -40,13 +40,14 @@ final class InitialStates {
         }
         Incumbent best =
                 new Incumbent(root.getHosts().getSupply(), CurrentPlacement.repairPatterns(record, rootTypes), 0);
-        best.offer(packItems(record, root));
+        best.offer(packItems(record, rootTypes));
         return HostEvacuation.improveSolution(
                 rootTypes.getInstance(), PackingProblem.toSolution(rootTypes, best.getHosts()));
     }
 
-    private static List<Pattern> packItems(ProblemRecord record, PackingNode root) {
-        if (ShardTasks.mayPinItems(root, record)) {
+    private static List<Pattern> packItems(ProblemRecord record, RootTypes rootTypes) {
+        PackingNode root = rootTypes.getNode();
+        if (ShardTasks.mayPinItems(root, record, rootTypes.getInstance())) {
             List<Pattern> spread = FirstFitDecreasing.repairPatterns(root, RestrictionSpreader.spreadItems(root));
             if (spread.stream().noneMatch(host -> host.getHostType() == HostSupply.UNLIMITED_TYPE)) {
                 return spread;

@@ -3,6 +3,7 @@ package io.roundpack.packing;
 import com.google.common.base.Suppliers;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
+import io.roundpack.model.DecodedProblem;
 import io.roundpack.model.Instance;
 import io.roundpack.model.PackingRecords;
 import io.roundpack.packing.hints.SearchHints;
@@ -37,8 +38,10 @@ import java.util.Optional;
 
 /** Minimizes the number or the cost of the hosts for one instance. */
 public final class PackingProblem implements SearchProblem {
+    /** Keeps the entry of {@link DecodedProblem#parseSharedProblem} alive. */
+    private final DecodedProblem problem;
+
     private final ProblemRecord record;
-    private final Instance instance;
     private final RootTypes rootTypes;
 
     /** The root of a search that adds hosts to all existing ones. With identical hosts it equals the root. */
@@ -48,8 +51,13 @@ public final class PackingProblem implements SearchProblem {
     private final List<Rule> rules;
 
     public PackingProblem(ProblemRecord record) {
-        this.record = record;
-        instance = PackingRecords.toSharedInstance(record);
+        this(DecodedProblem.fromRecord(record));
+    }
+
+    private PackingProblem(DecodedProblem problem) {
+        this.problem = problem;
+        record = problem.record();
+        Instance instance = problem.instance();
         rootTypes = new RootTypes(instance);
         addingRoot =
                 rootTypes.getNode().withHosts(rootTypes.getNode().getHosts().allowAddedHosts());
@@ -59,22 +67,24 @@ public final class PackingProblem implements SearchProblem {
 
     /** Creates the problem from a serialized {@link ProblemRecord}. */
     public static SearchProblem parse(ByteString definition) {
-        ProblemRecord record = PackingRecords.parseSharedProblem(definition);
-        return record.hasFailureRules() ? new RuleProblem(record, PackingProblem::new) : new PackingProblem(record);
+        DecodedProblem problem = DecodedProblem.parseSharedProblem(definition);
+        return problem.record().hasFailureRules()
+                ? new RuleProblem(problem, PackingProblem::new)
+                : new PackingProblem(problem);
     }
 
     @Override
     public InitialState createInitialState() {
         Solution solution = InitialStates.createSolution(record, rootTypes);
         BoundCertificate certificate =
-                InitialStates.createCertificate(instance, rootTypes.getNode(), solution.objective());
+                InitialStates.createCertificate(problem.instance(), rootTypes.getNode(), solution.objective());
         return new InitialState(
                 new SearchState(solution, certificate.getBound(), ByteString.EMPTY), certificate.toByteString());
     }
 
     @Override
     public void checkSolution(Solution solution) {
-        PackingRecords.toPlacement(solution.content()).checkObjective(instance, solution.objective());
+        PackingRecords.toPlacement(solution.content()).checkObjective(problem.instance(), solution.objective());
     }
 
     @Override
@@ -97,7 +107,7 @@ public final class PackingProblem implements SearchProblem {
         // A placement renumbers its hosts, whose order guides the search. The record keeps it.
         PlacementRecord placement = PackingRecords.parseMessage(PlacementRecord.parser(), content);
         Incumbent incumbent = new Incumbent(
-                instance.getHostSupply(),
+                problem.instance().getHostSupply(),
                 rootTypes.groupItems(Ints.toArray(placement.getHostsList()), placement.getHostTypesList()),
                 state.lowerBound());
         TaskContext context = new TaskContext(
@@ -139,7 +149,8 @@ public final class PackingProblem implements SearchProblem {
     /** Returns whether hosts of several types exist, and a placement with one host fewer would still add some. */
     private boolean addsHosts(SearchState state) {
         return addingRoot.hasHostTypes()
-                && instance.getHostSupply()
+                && problem.instance()
+                                .getHostSupply()
                                 .computeAddedHostLimit(state.incumbent().objective())
                         > 1;
     }

@@ -11,7 +11,6 @@ import io.roundpack.model.Workload;
 import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.runtime.DriverTrialMain;
 import io.roundpack.runtime.TaskCode;
-import io.roundpack.system.harness.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,7 +33,6 @@ class DriverHeapTest {
     private Path directory;
 
     @Test
-    @ExpectedFailure("the exit status of the trial")
     void theDriverOfAFileWithShortRowsFitsTheDocumentedHeap() throws IOException, InterruptedException {
         Path input = Files.writeString(
                 directory.resolve("vms.csv"),

@@ -3,14 +3,13 @@ package io.roundpack.migration.instance;
 import com.google.common.primitives.Ints;
 import io.roundpack.migration.proto.MigrationRecord;
 import io.roundpack.migration.proto.PlanRecord;
+import io.roundpack.model.DecodedProblem;
 import io.roundpack.model.Instance;
-import io.roundpack.model.PackingRecords;
 import io.roundpack.model.Placement;
 import io.roundpack.records.packing.ProblemRecord;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** An instance with its hosts and running VMs. Immutable. */
 public final class MigrationInstance {
@@ -30,7 +29,7 @@ public final class MigrationInstance {
         private static final Weights MOVES_ONLY = new Weights(1, 0, 0);
     }
 
-    private final ProblemRecord problem;
+    private final DecodedProblem problem;
     private final Instance instance;
     private final MigrationRecord record;
     private final HostTable hosts;
@@ -45,17 +44,25 @@ public final class MigrationInstance {
     private final long[] groupMasks;
 
     public MigrationInstance(ProblemRecord problem) {
+        this(DecodedProblem.fromRecord(problem));
+    }
+
+    public MigrationInstance(DecodedProblem problem) {
+        this(problem, DecodedMigration.parseMigration(problem.record().getMigration(), problem.instance()));
+    }
+
+    private MigrationInstance(DecodedProblem problem, DecodedMigration migration) {
         this.problem = problem;
-        instance = PackingRecords.toSharedInstance(problem);
-        record = PackingRecords.parseMessage(MigrationRecord.parser(), problem.getMigration());
-        hosts = new HostTable(instance, record, problem.getCurrentHostTypesList());
-        vms = IntStream.range(0, record.getVmsCount())
-                .mapToObj(index -> new RunningVm(index, record.getVms(index)))
-                .toList();
+        instance = problem.instance();
+        record = migration.record();
+        vms = migration.vms();
+        hosts = new HostTable(instance, record, problem.record().getCurrentHostTypesList());
         int itemCount = instance.getItemCount();
         origins = new int[itemCount];
         Arrays.setAll(origins, item -> {
-            int host = item < problem.getCurrentHostsCount() ? problem.getCurrentHosts(item) : NO_HOST;
+            int host = item < problem.record().getCurrentHostsCount()
+                    ? problem.record().getCurrentHosts(item)
+                    : NO_HOST;
             return host != NO_HOST && hosts.canHold(host, item) ? host : NO_HOST;
         });
         moveCosts = new int[itemCount];
@@ -65,7 +72,7 @@ public final class MigrationInstance {
         weights = Weights.MOVES_ONLY;
         record.getPinnedItemsList().forEach(pinnedItems::set);
         conflictGroups = new int[itemCount][];
-        Arrays.setAll(conflictGroups, instance::copyConflictGroups);
+        Arrays.setAll(conflictGroups, instance::getSharedConflictGroups);
         groupMasks = new long[itemCount];
         for (int item = 0; item < itemCount; item++) {
             for (int group : conflictGroups[item]) {
@@ -100,22 +107,34 @@ public final class MigrationInstance {
         plan.getMovesList().forEach(move -> fixedItems.set(vms.get(move.getVm()).item));
         MigrationRecord.Builder moved = record.toBuilder().clearPinnedItems();
         fixedItems.stream().forEach(moved::addPinnedItems);
-        moved.getVmsBuilderList().forEach(vm -> vm.setHost(hostByItem[vm.getItem()]));
-        return new MigrationInstance(problem.toBuilder()
+        ProblemRecord movedProblem = problem.record().toBuilder()
                 .clearCurrentHosts()
                 .addAllCurrentHosts(Ints.asList(hostByItem))
-                .setMigration(moved.build().toByteString())
-                .build());
+                .clearMigration()
+                .build();
+        return new MigrationInstance(
+                new DecodedProblem(movedProblem, instance),
+                new DecodedMigration(
+                        moved.build(),
+                        vms.stream()
+                                .map(vm -> new RunningVm(vm, hostByItem[vm.item]))
+                                .toList()));
     }
 
+    /** Returns the {@link DecodedProblem#record}, which has no items. */
     public ProblemRecord getProblem() {
-        return problem;
+        return problem.record();
     }
 
     public Instance getInstance() {
         return instance;
     }
 
+    public DecodedMigration getMigration() {
+        return new DecodedMigration(record, vms);
+    }
+
+    /** Returns the {@link DecodedMigration#record}, which has no VMs. */
     public MigrationRecord getRecord() {
         return record;
     }

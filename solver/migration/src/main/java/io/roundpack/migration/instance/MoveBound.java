@@ -4,6 +4,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.math.LongMath;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Function;
@@ -42,8 +43,7 @@ public final class MoveBound {
             stayingCounts[index + 1] = stayingCounts[index] + sources.get(index).stayingCount;
             totalCosts[index + 1] = totalCosts[index] + sources.get(index).cost;
         }
-        splitUnitMoveCount = groupVms(migrationInstance.getVms(), vm -> vm.unit).stream()
-                .filter(unit -> unit.size() > 1)
+        splitUnitMoveCount = groupVms(listVmsOfSharedUnits(migrationInstance.getVms()), vm -> vm.unit).stream()
                 .mapToInt(unit -> unit.size()
                         - groupVms(unit, vm -> vm.host).stream()
                                 .mapToInt(List::size)
@@ -62,6 +62,16 @@ public final class MoveBound {
             stayingCount += partial.stayingCount * (hostCount - totalCosts[wholeCount]) / partial.cost;
         }
         return (int) Math.max(splitUnitMoveCount, vmCount - stayingCount);
+    }
+
+    /** Most units have one VM, and a list for each would take more memory than the VMs. */
+    private static List<RunningVm> listVmsOfSharedUnits(List<RunningVm> vms) {
+        BitSet seenUnits = new BitSet();
+        BitSet sharedUnits = new BitSet();
+        for (RunningVm vm : vms) {
+            (seenUnits.get(vm.unit) ? sharedUnits : seenUnits).set(vm.unit);
+        }
+        return vms.stream().filter(vm -> sharedUnits.get(vm.unit)).toList();
     }
 
     private static Collection<List<RunningVm>> groupVms(List<RunningVm> vms, Function<RunningVm, Integer> key) {

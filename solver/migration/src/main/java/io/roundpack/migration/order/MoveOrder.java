@@ -61,7 +61,7 @@ public final class MoveOrder {
                         migrationInstance, hostByItem, transfers, Goal.EARLY_EMPTY_HOSTS, budget)
                 .getSequence();
         PlanRecord.Builder plan = createSteps(migrationInstance, sequence, OptionalLong.empty(), budget);
-        MoveTimes times = new MoveTimes(migrationInstance.getRecord());
+        MoveTimes times = new MoveTimes(migrationInstance.getMigration());
         long excessSeconds = times.computeExcessSeconds(plan);
         if (excessSeconds > 0) {
             sequence =

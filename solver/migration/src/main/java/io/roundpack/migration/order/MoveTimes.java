@@ -1,7 +1,7 @@
 package io.roundpack.migration.order;
 
 import com.google.common.primitives.Longs;
-import io.roundpack.migration.proto.MigrationRecord;
+import io.roundpack.migration.instance.DecodedMigration;
 import io.roundpack.migration.proto.MoveRecord;
 import io.roundpack.migration.proto.PlanRecordOrBuilder;
 import io.roundpack.migration.proto.ScheduleRecord;
@@ -14,20 +14,21 @@ import java.util.List;
 import java.util.Map;
 
 /** Applies {@link MoveDurations} to the VMs and hosts of a record. */
-public record MoveTimes(MigrationRecord record) {
+public record MoveTimes(DecodedMigration migration) {
     Copy<Integer> createCopy(int vm, int source, int target) {
         return new Copy<>(
-                record.getVms(vm).getMemoryMebibytes(), source, getLinkSpeed(source), target, getLinkSpeed(target));
+                migration.vms().get(vm).memoryMebibytes, source, getLinkSpeed(source), target, getLinkSpeed(target));
     }
 
     /** Returns the seconds that a move adds to those of a host whose slots for parallel moves are all in use. */
     public double estimateBusySeconds(int vm, int source, int target) {
         long copySeconds = createCopy(vm, source, target).computeSeconds(1, 1) - MoveDurations.SETUP_SECONDS;
-        return (double) copySeconds + (double) MoveDurations.SETUP_SECONDS / record.getMaxParallelMoves();
+        return (double) copySeconds
+                + (double) MoveDurations.SETUP_SECONDS / migration.record().getMaxParallelMoves();
     }
 
     private long getLinkSpeed(int host) {
-        ScheduleRecord schedule = record.getSchedule();
+        ScheduleRecord schedule = migration.record().getSchedule();
         if (host < schedule.getHostLinkSpeedsCount()) {
             return schedule.getHostLinkSpeeds(host);
         }
@@ -36,7 +37,7 @@ public record MoveTimes(MigrationRecord record) {
 
     /** Returns the seconds by which {@code plan} exceeds the window, which are 0 without one. */
     public long computeExcessSeconds(PlanRecordOrBuilder plan) {
-        ScheduleRecord schedule = record.getSchedule();
+        ScheduleRecord schedule = migration.record().getSchedule();
         return schedule.hasWindowSeconds() ? Math.max(0, computeSeconds(plan) - schedule.getWindowSeconds()) : 0;
     }
 
@@ -49,7 +50,7 @@ public record MoveTimes(MigrationRecord record) {
             Integer source = movedHosts.put(move.getVm(), move.getTargetHost());
             step.add(createCopy(
                     move.getVm(),
-                    source == null ? record.getVms(move.getVm()).getHost() : source,
+                    source == null ? migration.vms().get(move.getVm()).host : source,
                     move.getTargetHost()));
             if (index + 1 == plan.getMovesCount() || plan.getMoves(index + 1).getStep() != move.getStep()) {
                 seconds += Longs.max(MoveDurations.computeSeconds(step));

@@ -55,7 +55,7 @@ final class PendingTransfers {
         Arrays.setAll(queues, host -> new HostQueue(host, loads, sequence, sources));
         testedChangeCounts = new int[sequence.size()];
         Arrays.fill(testedChangeCounts, -1);
-        MoveTimes times = new MoveTimes(migrationInstance.getRecord());
+        MoveTimes times = new MoveTimes(migrationInstance.getMigration());
         int shareCount = migrationInstance.getRecord().getMaxParallelMoves();
         int[] laterHosts = hostByVm.clone();
         Map<Integer, Integer> lastByUnit = new HashMap<>();

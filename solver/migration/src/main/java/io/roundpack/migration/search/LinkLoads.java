@@ -37,7 +37,7 @@ final class LinkLoads {
         this.block = block;
         this.hosts = hosts;
         this.maxSeconds = maxSeconds;
-        times = new MoveTimes(migrationInstance.getRecord());
+        times = new MoveTimes(migrationInstance.getMigration());
         slotSeconds = hasEqualSteps ? selectSlotSeconds() : 0;
         vmsByItem = Indexes.groupIndexes(
                 migrationInstance.getVms().stream().mapToInt(vm -> vm.item).toArray(),

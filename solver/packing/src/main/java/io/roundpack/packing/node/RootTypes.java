@@ -1,22 +1,24 @@
 package io.roundpack.packing.node;
 
 import com.google.common.primitives.Ints;
-import com.google.common.primitives.Longs;
 import io.roundpack.model.HostSupply;
 import io.roundpack.model.IndexSet;
 import io.roundpack.model.Instance;
+import io.roundpack.model.ItemTypes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /** Groups the items of an instance by equal demands, conflict groups and restrictions. Types are numbered by first occurrence. */
 public final class RootTypes {
-    private record TypeKey(List<Long> demands, List<Integer> conflictGroups, int restriction, int origin) {}
+    /** The ascending items of type t are those from {@code typeOffsets[t]} to {@code typeOffsets[t + 1]}. */
+    private final int[] itemsByType;
 
-    private final List<List<Integer>> itemsByType = new ArrayList<>();
+    private final int[] typeOffsets;
     private final Instance instance;
     private final int[] typeByItem;
     private final PackingNode node;
@@ -32,28 +34,26 @@ public final class RootTypes {
 
     private RootTypes(Instance instance, List<Integer> currentHosts) {
         this.instance = instance;
-        typeByItem = new int[instance.getItemCount()];
-        Map<TypeKey, Integer> typeByKey = new HashMap<>();
-        for (int item = 0; item < typeByItem.length; item++) {
-            TypeKey key = new TypeKey(
-                    Longs.asList(instance.copyDemands(item)),
-                    Ints.asList(instance.copyConflictGroups(item)),
-                    instance.getHostSupply().getRestriction(item),
-                    currentHosts.isEmpty() ? 0 : currentHosts.get(item));
-            int type = typeByKey.computeIfAbsent(key, unused -> itemsByType.size());
-            if (type == itemsByType.size()) {
-                itemsByType.add(new ArrayList<>());
-            }
-            itemsByType.get(type).add(item);
-            typeByItem[item] = type;
+        typeByItem = ItemTypes.assignTypes(instance, item -> currentHosts.isEmpty() ? 0 : currentHosts.get(item));
+        int[] counts = new int[Ints.max(typeByItem) + 1];
+        for (int type : typeByItem) {
+            counts[type]++;
         }
-        long[][] demands = itemsByType.stream()
-                .map(items -> instance.copyDemands(items.get(0)))
-                .toArray(long[][]::new);
-        int[][] groups = itemsByType.stream()
-                .map(items -> instance.copyConflictGroups(items.get(0)))
-                .toArray(int[][]::new);
-        int[] counts = itemsByType.stream().mapToInt(List::size).toArray();
+        typeOffsets = new int[counts.length + 1];
+        for (int type = 0; type < counts.length; type++) {
+            typeOffsets[type + 1] = typeOffsets[type] + counts[type];
+        }
+        itemsByType = new int[typeByItem.length];
+        int[] nextIndexes = typeOffsets.clone();
+        for (int item = 0; item < typeByItem.length; item++) {
+            itemsByType[nextIndexes[typeByItem[item]]++] = item;
+        }
+        long[][] demands = new long[counts.length][];
+        int[][] groups = new int[counts.length][];
+        for (int type = 0; type < counts.length; type++) {
+            demands[type] = instance.getSharedDemands(getItem(type, 0));
+            groups[type] = instance.getSharedConflictGroups(getItem(type, 0));
+        }
         AvailableHosts hosts = AvailableHosts.fromInstance(instance);
         node = new PackingNode(
                 instance.copyCapacities(),
@@ -62,6 +62,11 @@ public final class RootTypes {
                 TypeConflicts.create(instance.getConflictGroups(), typeByItem, groups),
                 hosts,
                 findAdmittingHostTypes(hosts, demands));
+    }
+
+    private int getItem(int type, int copyIndex) {
+        return itemsByType[
+                typeOffsets[type] + Objects.checkIndex(copyIndex, typeOffsets[type + 1] - typeOffsets[type])];
     }
 
     private IndexSet[] findAdmittingHostTypes(AvailableHosts hosts, long[][] demands) {
@@ -79,8 +84,7 @@ public final class RootTypes {
                 .toArray();
         Map<IndexSet, IndexSet> interner = new HashMap<>();
         for (int type = 0; type < admitting.length; type++) {
-            IndexSet hostTypes =
-                    accepting[supply.getRestriction(itemsByType.get(type).get(0))];
+            IndexSet hostTypes = accepting[supply.getRestriction(getItem(type, 0))];
             // Most types fit every host, and then share one set.
             admitting[type] = fitsCapacities(demands[type], minCapacities)
                     ? hostTypes
@@ -113,10 +117,10 @@ public final class RootTypes {
     /** Returns the host of each item. {@code hosts} must hold every copy of every root type exactly once. */
     public int[] assignItems(List<Pattern> hosts) {
         int[] hostByItem = new int[typeByItem.length];
-        int[] assignedCounts = new int[itemsByType.size()];
+        int[] assignedCounts = new int[node.getTypeCount()];
         for (int host = 0; host < hosts.size(); host++) {
             for (int type : hosts.get(host).toArray()) {
-                hostByItem[itemsByType.get(type).get(assignedCounts[type]++)] = host;
+                hostByItem[getItem(type, assignedCounts[type]++)] = host;
             }
         }
         int assignedCount = Arrays.stream(assignedCounts).sum();

@@ -39,7 +39,7 @@ public final class HostPrices {
     private static boolean mayStay(RootTypes rootTypes, ProblemRecord problem) {
         return problem.getCurrentHostsCount() > 0
                 && rootTypes.getNode().getTypeCount() >= MIN_TYPE_COUNT
-                && !ShardTasks.mayPinItems(rootTypes.getNode(), problem)
+                && !ShardTasks.mayPinItems(rootTypes.getNode(), problem, rootTypes.getInstance())
                 && !CurrentPlacement.needsAddedHost(problem, rootTypes);
     }
 

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.common.primitives.ImmutableIntArray;
 import com.google.common.primitives.Longs;
 import io.roundpack.model.HostSupply;
+import io.roundpack.model.Instance;
 import io.roundpack.packing.hints.ShardInput;
 import io.roundpack.records.packing.HostTypeRecord;
 import io.roundpack.records.packing.ItemRecord;
@@ -56,8 +57,8 @@ final class PinnedShard {
         return type.toBuilder().clearMinCount().clearMaxCount().build();
     }
 
-    /** Returns whether pins remove most host types of {@code problem}, and leave most of its items free. */
-    static boolean isSuitable(ProblemRecord problem) {
+    /** Returns whether pins remove most host types of {@code problem}, and leave most items of its {@code instance} free. */
+    static boolean isSuitable(ProblemRecord problem, Instance instance) {
         int typeCount = problem.getHostTypesCount();
         return typeCount >= MIN_TYPE_COUNT
                 && typeCount
@@ -67,16 +68,17 @@ final class PinnedShard {
                                         .distinct()
                                         .count()
                 && 2
-                                * problem.getItemsList().stream()
-                                        .filter(item -> item.getRestriction() == HostSupply.UNRESTRICTED)
+                                * IntStream.range(0, instance.getItemCount())
+                                        .filter(item -> instance.getHostSupply().getRestriction(item)
+                                                == HostSupply.UNRESTRICTED)
                                         .count()
-                        > problem.getItemsCount();
+                        > instance.getItemCount();
     }
 
     /** A shard that has added hosts must move its restricted items, to leave those. */
-    static boolean isSuitable(ShardInput input) {
+    static boolean isSuitable(ShardInput input, Instance instance) {
         return input.getMayPinItems()
-                && isSuitable(input.getProblem())
+                && isSuitable(input.getProblem(), instance)
                 && !input.getPlacement().getHostTypesList().contains(HostSupply.UNLIMITED_TYPE);
     }
 

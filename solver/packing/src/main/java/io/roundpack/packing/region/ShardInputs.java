@@ -34,28 +34,29 @@ final class ShardInputs {
         quotas.forEach((type, quota) -> problem.addHostTypes(record.getHostTypes(type - 1).toBuilder()
                 .setMinCount(quota.minCount())
                 .setMaxCount(quota.maxCount())));
-        List<ItemRecord> items = input.getPlacement().getItemsList().stream()
-                .map(record::getItems)
-                .toList();
+        List<Integer> items = input.getPlacement().getItemsList();
         Map<Integer, Integer> sizeByGroup = new HashMap<>();
-        items.forEach(item -> item.getConflictGroupsList().forEach(group -> sizeByGroup.merge(group, 1, Integer::sum)));
+        for (int item : items) {
+            for (int group : instance.getSharedConflictGroups(item)) {
+                sizeByGroup.merge(group, 1, Integer::sum);
+            }
+        }
         Map<Integer, Integer> newIdByGroup = new HashMap<>();
         Map<Integer, Integer> newIdByRestriction =
                 new HashMap<>(Map.of(HostSupply.UNRESTRICTED, HostSupply.UNRESTRICTED));
-        for (ItemRecord item : items) {
-            if (item.getConflictGroupsCount() == 0 && item.getRestriction() == HostSupply.UNRESTRICTED) {
-                problem.addItems(item);
-                continue;
+        for (int item : items) {
+            ItemRecord.Builder copy = ItemRecord.newBuilder();
+            for (long demand : instance.getSharedDemands(item)) {
+                copy.addDemands(demand);
             }
-            ItemRecord.Builder copy = item.toBuilder().clearConflictGroups();
-            for (int group : item.getConflictGroupsList()) {
+            for (int group : instance.getSharedConflictGroups(item)) {
                 // A group with one member in the shard would only keep equal items from being one type.
                 if (sizeByGroup.getOrDefault(group, 0) > 1) {
                     copy.addConflictGroups(newIdByGroup.computeIfAbsent(group, unused -> newIdByGroup.size()));
                 }
             }
             problem.addItems(copy.setRestriction(newIdByRestriction.computeIfAbsent(
-                    item.getRestriction(), restriction -> {
+                    instance.getHostSupply().getRestriction(item), restriction -> {
                         problem.addRestrictions(selectHostTypes(instance.getHostSupply(), restriction, input));
                         return problem.getRestrictionsCount();
                     })));

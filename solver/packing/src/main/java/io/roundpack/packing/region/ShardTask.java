@@ -76,7 +76,7 @@ public final class ShardTask {
 
     private ShardOutput computeOutput(SeededRandom random, WorkBudget budget) {
         budget.charge(WORK_PER_DEMAND * instance.getItemCount() * instance.getDimensionCount());
-        Result result = PinnedShard.isSuitable(input) && random.nextDouble() < PINNED_TASK_SHARE
+        Result result = PinnedShard.isSuitable(input, instance) && random.nextDouble() < PINNED_TASK_SHARE
                 ? searchPinnedShard(random, budget)
                 : searchPlacement(random, budget);
         Placement placement = toPlacement(result.hosts);

@@ -104,7 +104,7 @@ public final class ShardTasks implements TaskKind {
                 : ShardSizes.countTasks(context, shards.size(), slotCount);
         List<SortedMap<Integer, HostQuotas.Quota>> quotas =
                 HostQuotas.divideHosts(instance.getHostSupply(), hosts, shards);
-        boolean mayPinItems = mayPinItems(context.root(), record);
+        boolean mayPinItems = mayPinItems(context.root(), record, instance);
         for (int index = 0; index < shards.size(); index++) {
             ByteString input = ShardInputs.createInput(
                             record, instance, shards.get(index), quotas.get(index), start.hostPrice)
@@ -139,8 +139,8 @@ public final class ShardTasks implements TaskKind {
     }
 
     /** Returns whether the shards of {@code problem} will mostly keep its restricted items on their hosts. */
-    public static boolean mayPinItems(PackingNode root, ProblemRecord problem) {
-        return PlanningContext.isRegion(root, problem.getParameters()) && PinnedShard.isSuitable(problem);
+    public static boolean mayPinItems(PackingNode root, ProblemRecord problem, Instance instance) {
+        return PlanningContext.isRegion(root, problem.getParameters()) && PinnedShard.isSuitable(problem, instance);
     }
 
     /** Returns whether every host has been in a shard. */

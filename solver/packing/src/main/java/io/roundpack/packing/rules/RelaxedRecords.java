@@ -1,5 +1,6 @@
 package io.roundpack.packing.rules;
 
+import io.roundpack.model.DecodedProblem;
 import io.roundpack.model.Instance;
 import io.roundpack.model.PackingRecords;
 import io.roundpack.records.packing.ProblemRecord;
@@ -9,13 +10,15 @@ import java.util.Collections;
 public final class RelaxedRecords {
     private RelaxedRecords() {}
 
-    /** Returns {@code record} for {@code relaxation}, which has its hosts and items, and then virtual items without a current host. */
-    public static ProblemRecord relaxRecord(ProblemRecord record, Instance relaxation) {
+    /** Returns the record of {@code problem} for {@code relaxation}, which has its hosts and items, and then virtual items without a current host. */
+    public static ProblemRecord relaxRecord(DecodedProblem problem, Instance relaxation) {
+        ProblemRecord record = problem.record();
         ProblemRecord relaxed = PackingRecords.toRecord(relaxation);
-        int virtualCount = record.getCurrentHostsCount() == 0 ? 0 : relaxed.getItemsCount() - record.getItemsCount();
+        int virtualCount = record.getCurrentHostsCount() == 0
+                ? 0
+                : relaxed.getItemsCount() - problem.instance().getItemCount();
         return record.toBuilder()
                 .clearFailureRules()
-                .clearItems()
                 .addAllItems(relaxed.getItemsList())
                 .clearRestrictions()
                 .addAllRestrictions(relaxed.getRestrictionsList())

@@ -3,6 +3,7 @@ package io.roundpack.packing.rules;
 import com.google.common.base.Suppliers;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
+import io.roundpack.model.DecodedProblem;
 import io.roundpack.model.HostAssignment;
 import io.roundpack.model.Instance;
 import io.roundpack.model.PackingRecords;
@@ -53,19 +54,21 @@ public final class RuleProblem implements SearchProblem {
     private static final long DRIVER_WORK_PER_ITEM = 30_000;
     private static final long MAX_DRIVER_WORK = WorkBudget.UNITS_PER_SECOND;
 
-    private final Instance instance;
+    private final DecodedProblem problem;
     private final SearchProblem relaxation;
     private final int[] origins;
     private final Supplier<RuleModel> model;
     private final Supplier<ActiveHostSelection> selection;
 
     /**
-     * Creates the problem of {@code record}, which must have failure rules.
+     * Creates the search of {@code problem}, which must have failure rules.
      *
      * @param relaxationFactory creates the problem of a record without them
      */
-    public RuleProblem(ProblemRecord record, Function<ProblemRecord, SearchProblem> relaxationFactory) {
-        instance = PackingRecords.toInstance(record);
+    public RuleProblem(DecodedProblem problem, Function<ProblemRecord, SearchProblem> relaxationFactory) {
+        this.problem = problem;
+        ProblemRecord record = problem.record();
+        Instance instance = problem.instance();
         origins = IntStream.range(0, instance.getItemCount())
                 .map(item -> item < record.getCurrentHostsCount() ? record.getCurrentHosts(item) : RuleModel.NO_HOST)
                 .toArray();
@@ -73,7 +76,7 @@ public final class RuleProblem implements SearchProblem {
                 instance, origins, Arrays.stream(origins).map(host -> 1).toArray()));
         selection = Suppliers.memoize(() -> new ActiveHostSelection(model.get()));
         relaxation =
-                relaxationFactory.apply(RelaxedRecords.relaxRecord(record, RuleRelaxation.relaxInstance(instance)));
+                relaxationFactory.apply(RelaxedRecords.relaxRecord(problem, RuleRelaxation.relaxInstance(instance)));
     }
 
     @Override
@@ -95,7 +98,7 @@ public final class RuleProblem implements SearchProblem {
 
     @Override
     public void checkSolution(Solution solution) {
-        PackingRecords.toPlacement(solution.content()).checkObjective(instance, solution.objective());
+        PackingRecords.toPlacement(solution.content()).checkObjective(problem.instance(), solution.objective());
     }
 
     @Override
@@ -151,7 +154,7 @@ public final class RuleProblem implements SearchProblem {
     }
 
     private long scaleBudget(double seconds) {
-        return Budgets.scaleBudget(instance.getItemCount(), seconds);
+        return Budgets.scaleBudget(problem.instance().getItemCount(), seconds);
     }
 
     @Override
@@ -173,7 +176,10 @@ public final class RuleProblem implements SearchProblem {
     /** Returns the best solution of {@code search} after as much work as the driver can afford. */
     private Solution repairBriefly(RuleSearch search, Solution relaxed) {
         search.reduceHosts(
-                relaxed, new WorkBudget(Math.min(MAX_DRIVER_WORK, DRIVER_WORK_PER_ITEM * instance.getItemCount())));
+                relaxed,
+                new WorkBudget(Math.min(
+                        MAX_DRIVER_WORK,
+                        DRIVER_WORK_PER_ITEM * problem.instance().getItemCount())));
         return search.toSolution();
     }
 

@@ -119,9 +119,7 @@ public final class PackingRules {
                 "a certificate with item_classes must belong to the root, not to a node at depth %d",
                 claim.getNodeCount());
         Instance pricedInstance = ClassInstances.derivePricedInstance(instance, certificate);
-        TypeTable types = certificate.getItemClassesCount() == 0
-                ? rootTypes.get().followPath(claim.getNodeList())
-                : new TypeTable(pricedInstance);
+        Supplier<TypeTable> types = selectTypes(claim, certificate, pricedInstance);
         return switch (certificate.getArgumentCase()) {
             case VOLUME -> {
                 checkVolume(certificate.getVolume().getDimension(), bound);
@@ -132,7 +130,7 @@ public final class PackingRules {
                 yield Optional.empty();
             }
             case PRICES -> {
-                Envelope envelope = PriceArguments.deriveClaim(types, certificate.getPrices(), bound);
+                Envelope envelope = PriceArguments.deriveClaim(types.get(), certificate.getPrices(), bound);
                 yield Optional.of(
                         certificate.getPrices().hasCountBranching()
                                 ? new CountClaim(pricedInstance, claim.getNodeList(), certificate, List.of(envelope))
@@ -146,9 +144,20 @@ public final class PackingRules {
                 yield Optional.of(
                         new PoolClaim(source, bound, certificate.getPool().getFiltersList(), claim.getNodeList()));
             }
-            case HOST_TYPES -> HostTypeArguments.deriveClaim(instance, pricedInstance, types, certificate);
+            case HOST_TYPES -> HostTypeArguments.deriveClaim(instance, pricedInstance, types.get(), certificate);
             case ARGUMENT_NOT_SET -> throw new VerificationException("the certificate for %d has no argument", bound);
         };
+    }
+
+    /** Checks the path at once. The root's table is large, so it is built only for an argument that reads it. */
+    private Supplier<TypeTable> selectTypes(
+            NodeCertificate claim, BoundCertificate certificate, Instance pricedInstance) {
+        if (certificate.getItemClassesCount() > 0) {
+            return Suppliers.ofInstance(new TypeTable(pricedInstance));
+        }
+        return claim.getNodeCount() == 0
+                ? rootTypes
+                : Suppliers.ofInstance(rootTypes.get().followPath(claim.getNodeList()));
     }
 
     private void checkConflictGroup(int group, int bound) {

@@ -47,10 +47,12 @@ final class TypeTable {
         restrictions = new int[typeCount][];
         conflicts =
                 Suppliers.memoize(() -> instance.getConflictGroups().computeTypeConflicts(typeByItem, counts.length));
+        int[][] singleRestrictions = new int[instance.getHostSupply().getRestrictionCount()][];
+        Arrays.setAll(singleRestrictions, restriction -> new int[] {restriction});
         for (int item = 0; item < typeByItem.length; item++) {
             int type = typeByItem[item];
-            demands[type] = instance.copyDemands(item);
-            restrictions[type] = new int[] {instance.getHostSupply().getRestriction(item)};
+            demands[type] = instance.getSharedDemands(item);
+            restrictions[type] = singleRestrictions[instance.getHostSupply().getRestriction(item)];
             counts[type]++;
         }
     }
@@ -125,8 +127,8 @@ final class TypeTable {
         int[] typeByItem = new int[instance.getItemCount()];
         for (int item = 0; item < typeByItem.length; item++) {
             TypeKey key = new TypeKey(
-                    Longs.asList(instance.copyDemands(item)),
-                    Ints.asList(instance.copyConflictGroups(item)),
+                    Longs.asList(instance.getSharedDemands(item)),
+                    Ints.asList(instance.getSharedConflictGroups(item)),
                     instance.getHostSupply().getRestriction(item));
             typeByItem[item] = types.computeIfAbsent(key, unused -> types.size());
         }
