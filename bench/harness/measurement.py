@@ -79,6 +79,8 @@ def measure_instance(instance: Instance, options: RunOptions) -> Measurement:
     overrun_seconds = result_path.stat().st_mtime - launch_time - options.deadline_seconds
     if overrun_seconds > 0:
         measurement.errors.append(f"deadline missed by {overrun_seconds:.2f} s")
+    if "failed" in (measurement.result.get("proof_check"), measurement.result.get("migrations_proof_check")):
+        measurement.errors.append("the proof check has refuted a bound")
     measurement.errors += find_contradictions(instance, measurement.result)
     if hosts_path:
         host_count = measurement.result["hosts"]

@@ -39,7 +39,7 @@ class RunSummaryTest {
                 .doesNotContainKeys("status", "hosts", "gap", "stop_reason");
         status.getLastManifestBuilder().getRefinementBuilder().setCompletedRoundCount(1);
         assertThat(RunSummary.fromCluster(status.build()).toFields())
-                .containsAllEntriesOf(Map.of("gap", 0, "hosts", 8, "stop_reason", "optimal"));
+                .containsAllEntriesOf(Map.of("gap", 0, "hosts", 8, "stop_reason", "optimal", "status", "feasible"));
     }
 
     @Test

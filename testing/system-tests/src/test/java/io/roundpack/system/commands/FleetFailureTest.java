@@ -110,7 +110,10 @@ class FleetFailureTest extends ApiTestBase {
         assertThat(output.directory().resolve("result.json")).doesNotExist();
         Files.move(runFile, getRunDirectory(1).resolve("run.pb"));
         var unused = FleetRun.fetch(output.directory(), new SolveOptions().setMaxGap(100));
-        assertThat(output.readResult().get("proof_check").textValue()).isEqualTo("failed");
+        assertThat(output.readPossiblyRefutedResult().get("proof_check").textValue())
+                .isEqualTo("failed");
+        assertThat(output.readPossiblyRefutedResult().get("status").textValue()).isEqualTo("feasible");
+        harness.runCommand("verify", output);
     }
 
     @Test
@@ -123,6 +126,12 @@ class FleetFailureTest extends ApiTestBase {
         FleetRun.open(output.directory(), new SolveOptions()).close();
 
         assertThat(output.directory().resolve("result.json")).doesNotExist();
+        assertThat(FleetRun.fetch(output.directory(), new SolveOptions().setMaxGap(100))
+                        .clusterResults()
+                        .get(0)
+                        .stop()
+                        .cause())
+                .contains("a false claim");
     }
 
     @Test

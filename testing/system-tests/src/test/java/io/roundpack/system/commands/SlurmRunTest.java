@@ -28,6 +28,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SlurmRunTest {
     private static final TestInstance INSTANCE = TestInstance.createHardInstance();
@@ -195,7 +197,7 @@ class SlurmRunTest {
     /** The limit needs an accounting database, so a wrapper enforces it, with Slurm's message. */
     @Test
     void anArrayAboveMaxSubmitJobsIsMadeSmaller() throws IOException {
-        rejectSubmissions("[[ \" $* \" == *\" --array=0-0 \"* ]]");
+        rejectSubmissions("QOSMaxSubmitJobPerUserLimit", "[[ \" $* \" == *\" --array=0-0 \"* ]]");
 
         startOnSubmitHost("solve", input, "--output", output, "--backend=slurm", "--workers=4", "--max-rounds=1")
                 .expectExit(0);
@@ -206,7 +208,7 @@ class SlurmRunTest {
     /** The long form of the exclusion is also an option of solve. */
     @Test
     void aFirstArrayWaitsWhileMaxSubmitJobsIsReached() throws IOException {
-        rejectSubmissions("! mkdir \"$0.first\" && ! mkdir \"$0.second\"");
+        rejectSubmissions("AssocMaxSubmitJobLimit", "! mkdir \"$0.first\" && ! mkdir \"$0.second\"");
 
         startOnSubmitHost(
                         "solve",
@@ -222,27 +224,29 @@ class SlurmRunTest {
         assertThat(output.readResult().get("complete_tasks").intValue()).isPositive();
     }
 
-    @Test
-    void aSubmitLimitThatNoJobFillsFailsTheCommand() throws IOException {
-        rejectSubmissions("false");
+    @ParameterizedTest
+    @ValueSource(strings = {"AssocMaxSubmitJobLimit", "QOSMaxSubmitJobPerUserLimit"})
+    void aSubmitLimitThatNoJobFillsFailsTheCommand(String limitName) throws IOException {
+        rejectSubmissions(limitName, "false");
 
         RoundpackProcess solve =
                 startOnSubmitHost("solve", input, "--output", output, "--backend=slurm", "--workers=1");
 
-        assertThat(solve.expectExit(1).readStderr()).contains("AssocMaxSubmitJobLimit");
+        assertThat(solve.expectExit(1).readStderr()).contains(limitName);
     }
 
     /** Installs an sbatch that reports a full MaxSubmitJobs unless the shell's {@code acceptingCondition} holds. */
-    private void rejectSubmissions(String acceptingCondition) throws IOException {
+    private void rejectSubmissions(String limitName, String acceptingCondition) throws IOException {
         Path wrapper = Files.writeString(
-                Files.createDirectory(harness.resolvePath("bin")).resolve("sbatch"), """
+                Files.createDirectory(harness.resolvePath("bin")).resolve("sbatch"),
+                """
                 #!/bin/bash
                 %s && PATH=${PATH#*:} exec sbatch "$@"
-                echo "sbatch: error: AssocMaxSubmitJobLimit"
+                echo "sbatch: error: %s"
                 printf "sbatch: error: Batch job submission failed: Job violates accounting/QOS policy "
                 echo "(job submit limit, user's size and/or time limits)"
                 exit 1
-                """.formatted(acceptingCondition));
+                """.formatted(acceptingCondition, limitName));
         assertThat(wrapper.toFile().setExecutable(true)).isTrue();
     }
 

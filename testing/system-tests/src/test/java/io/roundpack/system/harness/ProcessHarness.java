@@ -1,5 +1,7 @@
 package io.roundpack.system.harness;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.roundpack.cli.Main;
 import io.roundpack.runtime.JavaCommand;
 import java.io.File;
@@ -98,6 +100,11 @@ public final class ProcessHarness implements AutoCloseable {
     @Override
     public synchronized void close() {
         processes.forEach(RoundpackProcess::killProcessTree);
+        // A refuted bound leaves the exit status at 0.
+        assertThat(processes)
+                .filteredOn(process -> process.readStderr().contains("has refuted the search's bound"))
+                .as("the commands with a false bound")
+                .isEmpty();
     }
 
     private static List<String> createLauncher(Object... arguments) {

@@ -1,5 +1,7 @@
 package io.roundpack.system.harness;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
@@ -16,7 +18,18 @@ public record RunOutput(Path directory) {
         return MAPPER.readTree(text);
     }
 
+    /** Asserts that no check has refuted a bound, which the exit status does not show. */
     public JsonNode readResult() throws IOException {
+        JsonNode result = readPossiblyRefutedResult();
+        assertThat(List.of(
+                        result.path("proof_check").asText(),
+                        result.path("migrations_proof_check").asText()))
+                .as("the verdicts on the bounds")
+                .doesNotContain("failed");
+        return result;
+    }
+
+    public JsonNode readPossiblyRefutedResult() throws IOException {
         return parseJson(Files.readString(directory.resolve("result.json")));
     }
 

@@ -79,8 +79,9 @@ public final class TestInstance {
         int gap = loadByHost.size() - result.get("lower_bound").intValue();
         assertThat(result.get("hosts").intValue()).isEqualTo(loadByHost.size());
         assertThat(result.get("gap").intValue()).isEqualTo(gap).isNotNegative();
-        assertThat(result.get("status").textValue())
-                .isEqualTo(gap == 0 && !result.has("proven_lower_bound") ? "optimal" : "feasible");
+        boolean isProven = result.get("proof_check").textValue().equals("passed");
+        assertThat(result.get("status").textValue()).isEqualTo(gap == 0 && isProven ? "optimal" : "feasible");
+        assertThat(result.has("proven_lower_bound")).isEqualTo(!isProven);
         return result;
     }
 }
