@@ -108,6 +108,7 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [The duration of the test suite](test-suite-duration.md)
 - [Leads that nobody has followed up](open-leads.md)
 - [Scripts of the testers](scripts/README.md)
+- [Tests on a busy machine](tests-under-load.md)
 
 ## Rounds
 
@@ -119,6 +120,7 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [Resuming a run of another build](stored-runs.md)
 - [A staged result instead of a trusted estimate](staged-result.md)
 - [The floor of the deadline](deadline-floor.md)
+- [The reserve of a client with many runs](burst-reserve.md)
 
 ## Batch jobs
 
@@ -179,6 +181,8 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [A tutorial that a test runs](tutorial.md)
 - [Only evidence ends an action](apply-evidence.md)
 - [A queue for the clusters of a site](cluster-queue.md)
+- [What `apply` cannot know or prevent](apply-limits.md)
+- [Spread groups in a plan that ends early](apply-spread-groups.md)
 
 ## Measurements of releases
 
