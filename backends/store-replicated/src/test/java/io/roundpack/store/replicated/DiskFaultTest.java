@@ -193,7 +193,8 @@ class DiskFaultTest extends ReplicaFixture {
         cluster.startAll(StartMode.JOIN);
 
         waitForProblem(0, "Cannot read " + segment);
-        createRun("other", createBlob("input"));
+        cluster.callStableLeader(
+                catalog -> catalog.createRun("other", ByteString.EMPTY, List.of(createBlob("input")), TIME_LIMIT));
         assertThat(segment).exists();
     }
 
@@ -319,14 +320,14 @@ class DiskFaultTest extends ReplicaFixture {
             cluster.restartWithFullDisk(index);
             ReplicaCluster.waitUntil(() -> cluster.getStatus(index).role() != ReplicaStatus.Role.RECOVERING);
         }
-        await().atMost(Duration.ofMinutes(1))
-                .untilAsserted(() -> assertThatThrownBy(() -> commitRounds(1))
-                        .isInstanceOf(DiskFullException.class)
-                        .hasMessageContainingAll(
-                                cluster.getDirectory((leader + 1) % 3) + " is full",
-                                cluster.getDirectory((leader + 2) % 3) + " is full"));
-        assertThat(cluster.getCatalog(cluster.waitForLeader()).deleteRun(RUN_ID))
-                .isTrue();
+        RunCatalog catalog = cluster.getCatalog(cluster.waitForLeader());
+
+        await().untilAsserted(() -> assertThatThrownBy(() -> commitRounds(1))
+                .isInstanceOf(DiskFullException.class)
+                .hasMessageContainingAll(
+                        cluster.getDirectory((leader + 1) % 3) + " is full",
+                        cluster.getDirectory((leader + 2) % 3) + " is full"));
+        assertThat(catalog.deleteRun(RUN_ID)).isTrue();
     }
 
     @Test

@@ -22,6 +22,7 @@ import io.grpc.ServerInterceptors;
 import io.grpc.Status;
 import io.grpc.stub.ServerCalls;
 import io.roundpack.rpc.Credentials;
+import io.roundpack.rpc.DaemonThreads;
 import io.roundpack.rpc.Rpc;
 import io.roundpack.store.AtomicFiles;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
@@ -48,13 +49,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -106,6 +110,37 @@ public final class ReplicaCluster implements AutoCloseable {
     private final Map<Integer, Long> suspendedMillisByMaster = new ConcurrentHashMap<>();
     private final AtomicInteger announcementCount = new AtomicInteger();
 
+    /** Detects the pauses of this JVM that last as long as the shortest election timeout. */
+    public static final class PauseMonitor {
+        private static final Duration INTERVAL = Duration.ofMillis(50);
+        private static final Duration MIN_PAUSE = Duration.ofMillis(700);
+        /** The time from a pause to the end of the election that it starts. */
+        private static final Duration ELECTION_DELAY = Duration.ofSeconds(3);
+
+        private static volatile long lastTickNanos = System.nanoTime();
+        private static volatile OptionalLong lastPauseEndNanos = OptionalLong.empty();
+
+        static {
+            var unused = DaemonThreads.createPool("pause-monitor", 1)
+                    .scheduleWithFixedDelay(PauseMonitor::recordTick, 0, INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+        }
+
+        private PauseMonitor() {}
+
+        public static boolean mayHaveEndedTermSince(long startNanos) {
+            recordTick();
+            return lastPauseEndNanos.stream().anyMatch(endNanos -> endNanos - startNanos > -ELECTION_DELAY.toNanos());
+        }
+
+        private static synchronized void recordTick() {
+            long nowNanos = System.nanoTime();
+            if (nowNanos - lastTickNanos > MIN_PAUSE.toNanos()) {
+                lastPauseEndNanos = OptionalLong.of(nowNanos);
+            }
+            lastTickNanos = nowNanos;
+        }
+    }
+
     private record Link(int caller, int callee) {}
 
     private record Endpoint(int callee, MethodDescriptor<?, ?> method) {}
@@ -116,6 +151,7 @@ public final class ReplicaCluster implements AutoCloseable {
     }
 
     public ReplicaCluster(Path root, int initialMasterCount, int masterCount, int snapshotInterval) throws IOException {
+        PauseMonitor.recordTick();
         this.root = root;
         this.initialMasterCount = initialMasterCount;
         this.masterCount = masterCount;
@@ -474,13 +510,24 @@ public final class ReplicaCluster implements AutoCloseable {
     /** Repeats {@code call} after a lost leadership, as clients and drivers do. A pause of this process can end any term. */
     @CanIgnoreReturnValue
     public <T> T callLeader(LeaderCall<T> call) throws IOException {
+        return callLeader(call, () -> true);
+    }
+
+    /** For a call that must end no leadership. It is repeated only after a pause of this process that can have ended one. */
+    @CanIgnoreReturnValue
+    public <T> T callStableLeader(LeaderCall<T> call) throws IOException {
+        long startNanos = System.nanoTime();
+        return callLeader(call, () -> PauseMonitor.mayHaveEndedTermSince(startNanos));
+    }
+
+    private <T> T callLeader(LeaderCall<T> call, BooleanSupplier allowsRetry) throws IOException {
         Stopwatch stopwatch = Stopwatch.createStarted();
         while (true) {
             try {
                 return call.callLeader(findCatalog(waitForLeader())
                         .orElseThrow(() -> new NotLeaderException("The master has stopped")));
             } catch (NotLeaderException e) {
-                if (stopwatch.elapsed().compareTo(TIMEOUT) > 0) {
+                if (!allowsRetry.getAsBoolean() || stopwatch.elapsed().compareTo(TIMEOUT) > 0) {
                     throw e;
                 }
             }

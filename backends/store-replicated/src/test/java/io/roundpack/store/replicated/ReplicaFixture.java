@@ -103,9 +103,18 @@ public abstract class ReplicaFixture {
 
     /** Continues on the next leader with a new epoch, as a driver does. */
     public void commitRounds(int roundCount) throws IOException {
+        cluster.callLeader(createCommitCall(roundCount));
+    }
+
+    /** Fails if the leader loses its leadership, unless this process has paused. */
+    public void commitRoundsInOneTerm(int roundCount) throws IOException {
+        cluster.callStableLeader(createCommitCall(roundCount));
+    }
+
+    private ReplicaCluster.LeaderCall<Long> createCommitCall(int roundCount) {
         int endRound = acknowledgedCommits.size() + roundCount;
         AtomicBoolean isRetry = new AtomicBoolean();
-        cluster.callLeader(catalog -> {
+        return catalog -> {
             RunStore store = catalog.openStore(RUN_ID);
             long epoch = store.acquireEpoch();
             int round = acknowledgedCommits.size();
@@ -115,13 +124,7 @@ public abstract class ReplicaFixture {
             }
             writeRounds(store, epoch, endRound);
             return epoch;
-        });
-    }
-
-    /** Fails if the leader loses its leadership. */
-    public void commitRoundsInOneTerm(int roundCount) throws IOException {
-        RunStore store = openLeaderStore();
-        writeRounds(store, store.acquireEpoch(), acknowledgedCommits.size() + roundCount);
+        };
     }
 
     private void writeRounds(RunStore store, long epoch, int endRound) throws IOException {

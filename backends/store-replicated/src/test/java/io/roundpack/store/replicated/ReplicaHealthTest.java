@@ -65,7 +65,7 @@ class ReplicaHealthTest extends ReplicaFixture {
         Files.move(segmentDirectory, root.resolve("moved"));
         Files.createFile(segmentDirectory);
 
-        commitRounds(1);
+        commitRoundsInOneTerm(1);
 
         waitForProblem(follower, "Missing or damaged packs: 4");
         waitForProblem(follower, segmentDirectory.toString());
@@ -115,7 +115,8 @@ class ReplicaHealthTest extends ReplicaFixture {
         int follower = (leader + 1) % 3;
 
         cluster.cutCalls(leader, follower);
-        commitRounds(1);
+
+        commitRoundsInOneTerm(1);
 
         waitForProblem(follower, "The log lags behind");
         cluster.healNetwork();
@@ -159,7 +160,8 @@ class ReplicaHealthTest extends ReplicaFixture {
 
         int leader = cluster.waitForLeader();
 
-        createRun("other", createBlob("input"));
+        cluster.callStableLeader(
+                catalog -> catalog.createRun("other", ByteString.EMPTY, List.of(createBlob("input")), TIME_LIMIT));
         assertThat(cluster.getStatus(leader).problem()).contains("Missing or damaged packs: 2");
         cluster.startMaster(2, StartMode.JOIN);
         cluster.waitForRecovery();

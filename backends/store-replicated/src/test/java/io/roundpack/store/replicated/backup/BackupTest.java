@@ -85,7 +85,9 @@ class BackupTest extends ReplicaFixture {
 
     @Test
     void backupsBesideCommitsAndDeletionsAreComplete() throws Exception {
-        startCluster(3);
+        int leader = startCluster(3);
+        long startNanos = System.nanoTime();
+        long term = cluster.getStatus(leader).term();
         FutureTask<Boolean> load = new FutureTask<>(() -> {
             for (int index = 0; index < 40; index++) {
                 createRun("run " + index, createBlob("input " + index));
@@ -108,6 +110,9 @@ class BackupTest extends ReplicaFixture {
             assertThat(report.roundCount()).isGreaterThanOrEqualTo(commitCount);
         }
         assertThat(load.get()).isTrue();
+        if (!ReplicaCluster.PauseMonitor.mayHaveEndedTermSince(startNanos)) {
+            assertThat(cluster.getStatus(cluster.waitForLeader()).term()).isEqualTo(term);
+        }
     }
 
     @Test

@@ -215,7 +215,7 @@ class MasterExclusionTest extends ReplicaFixture {
         cluster.stopMaster(returning);
 
         ReplicaCluster.waitUntil(() -> {
-            commitRounds(1);
+            commitRoundsInOneTerm(1);
             return cluster.getStatus(leader).problem().contains("The quorum excludes");
         });
         assertNoCommitIsLost();

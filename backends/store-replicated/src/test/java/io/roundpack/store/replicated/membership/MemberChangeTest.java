@@ -202,6 +202,7 @@ class MemberChangeTest extends ReplicaFixture {
         cluster.startMaster(3, StartMode.CREATE);
         ReplicaCluster.waitUntil(() -> cluster.getLeaders().contains(3));
         cluster.stopMaster(3);
+        assertRefused(() -> cluster.addMasters(3), "credentials answers");
         cluster.setListedMasters(3, 0, 1, 2);
         cluster.startMaster(3, StartMode.JOIN);
 

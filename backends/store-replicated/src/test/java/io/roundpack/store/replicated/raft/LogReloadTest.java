@@ -195,7 +195,7 @@ class LogReloadTest extends ReplicaFixture {
         });
         requireDirectorySync(logDirectory);
 
-        commitRounds(1);
+        commitRoundsInOneTerm(1);
 
         waitForAppliedEntries(follower);
         assertThat(hasFailed).isTrue();
