@@ -25,6 +25,14 @@ final class HostCountLp {
     /** The simplex takes a step over all columns for each one that it raises, so from this count on, equal types share a column. */
     private static final int MIN_MERGED_TYPE_COUNT = 500;
 
+    /** Of the rows times the square of the columns, which the simplex needs. Above it, similar types share a column too. */
+    private static final double MAX_STEP_WORK = 1e9;
+
+    /** The bits of a coefficient's mantissa in which similar types agree, in the order in which they are tried. */
+    private static final int[] MANTISSA_BIT_COUNTS = {8, 6, 5, 4, 3, 2};
+
+    private static final int DOUBLE_MANTISSA_BIT_COUNT = 52;
+
     private static final double MAX_MULTIPLIER = 0x1p60;
 
     /** By host type. */
@@ -61,7 +69,7 @@ final class HostCountLp {
                     deficit / scales[row], hosts.getSupply().hasCosts() ? -maxActivity : -1, maxActivity);
         }
         // The columns are the rows' surpluses, the counts above their minimum, and the violation.
-        int[] firstTypes = findFirstEqualTypes(hosts, rows, minCounts.length);
+        int[] firstTypes = findFirstSimilarTypes(hosts, rows, minCounts.length);
         int columnCount = rowCount + (int) Arrays.stream(firstTypes).distinct().count() + 1;
         double[] costs = new double[columnCount];
         double[] upperBounds = new double[columnCount];
@@ -123,17 +131,38 @@ final class HostCountLp {
                 .toArray();
     }
 
-    /** Returns for each host type the first one with the same cost and coefficients, or itself if there are few types. */
-    private static int[] findFirstEqualTypes(AvailableHosts hosts, double[][] rows, int typeCount) {
+    /** Returns for each host type the one whose column it shares. A cut is tested exactly, so an inexact column can only weaken a bound. */
+    private static int[] findFirstSimilarTypes(AvailableHosts hosts, double[][] rows, int typeCount) {
+        int[] firstTypes = findFirstEqualTypes(hosts, rows, typeCount, DOUBLE_MANTISSA_BIT_COUNT);
+        for (int bitCount : MANTISSA_BIT_COUNTS) {
+            double columnCount = (double) Arrays.stream(firstTypes).distinct().count();
+            if (typeCount < MIN_MERGED_TYPE_COUNT || rows.length * columnCount * columnCount <= MAX_STEP_WORK) {
+                break;
+            }
+            firstTypes = findFirstEqualTypes(hosts, rows, typeCount, bitCount);
+        }
+        return firstTypes;
+    }
+
+    private static double truncateMantissa(double value, int bitCount) {
+        return Double.longBitsToDouble(
+                Double.doubleToLongBits(value) & (-1L << (DOUBLE_MANTISSA_BIT_COUNT - bitCount)));
+    }
+
+    /** Returns for each host type the first one whose cost and coefficients agree in {@code bitCount} bits, or itself if there are few types. */
+    private static int[] findFirstEqualTypes(AvailableHosts hosts, double[][] rows, int typeCount, int bitCount) {
         int[] firstTypes = IntStream.range(0, typeCount).toArray();
         Map<ImmutableDoubleArray, Integer> firstTypeByColumn = new HashMap<>();
         for (int hostType = 1; hostType < typeCount && typeCount >= MIN_MERGED_TYPE_COUNT; hostType++) {
             ImmutableDoubleArray.Builder column = ImmutableDoubleArray.builder(rows.length + 1);
             for (double[] row : rows) {
-                column.add(row[hostType]);
+                column.add(truncateMantissa(row[hostType], bitCount));
             }
             firstTypes[hostType] = firstTypeByColumn.merge(
-                    column.add(hosts.getRelativeCost(hostType)).build(), hostType, Math::min);
+                    column.add(truncateMantissa(hosts.getRelativeCost(hostType), bitCount))
+                            .build(),
+                    hostType,
+                    Math::min);
         }
         return firstTypes;
     }

@@ -19,6 +19,7 @@ import io.roundpack.search.WorkBudget;
 import java.math.BigInteger;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -66,24 +67,56 @@ class HostCountSearchTest {
         assertThat(countWorkForEqualTypes(8000)).isLessThan(6 * countWorkForEqualTypes(2000));
     }
 
-    /** Each cut needs a quarter of the hosts, among the even or the odd types. So only their sum proves the bound. */
-    private static long countWorkForEqualTypes(int typeCount) {
+    /** One half of the hosts is larger in one resource, and the other half in a second. So only the sum of the cuts proves the bound. */
+    @Test
+    void workIsLimitedIfAllTypesDiffer() {
+        int typeCount = 30_000;
+        PackingNode node = createNode(typeCount);
+        SeededRandom random = new SeededRandom(1);
+        List<HostCut> cuts = IntStream.range(0, 2)
+                .mapToObj(parity -> createCut(
+                        parity,
+                        1_000_000L * typeCount / 4,
+                        typeCount,
+                        hostType -> hostType % 2 == parity ? 900_000 + random.nextInt(100_000) : 0))
+                .toList();
+        WorkBudget budget = new WorkBudget(Long.MAX_VALUE);
+
+        int bound = new HostCountSearch(node, cuts, budget)
+                .findHighestBound(0, typeCount)
+                .orElseThrow()
+                .getBound();
+
+        assertThat(bound).as("the bound, whose optimum is about 15,395").isBetween(15_380, 15_410);
+        assertThat(budget.getUsed()).isLessThan(WorkBudget.UNITS_PER_SECOND);
+    }
+
+    private static PackingNode createNode(int typeCount) {
         HostSupply supply = new HostSupply(
                 Collections.nCopies(typeCount, new HostType(ImmutableLongArray.of(1), 0, 1, 1)),
                 List.of(),
                 ImmutableIntArray.of(),
                 0);
-        PackingNode node =
-                new RootTypes(new Instance(new long[] {1}, new long[][] {{0}}, new int[1][0], supply)).getNode();
+        return new RootTypes(new Instance(new long[] {1}, new long[][] {{0}}, new int[1][0], supply)).getNode();
+    }
+
+    private static HostCut createCut(int group, long total, int typeCount, IntUnaryOperator threshold) {
+        return new HostCut(
+                HostTypeCut.newBuilder()
+                        .setConflictGroup(ConflictGroupCut.newBuilder().setGroup(group))
+                        .build(),
+                BigInteger.valueOf(total),
+                IntStream.rangeClosed(0, typeCount)
+                        .mapToObj(hostType -> BigInteger.valueOf(threshold.applyAsInt(hostType)))
+                        .toList());
+    }
+
+    /** Each cut needs a quarter of the hosts, among the even or the odd types. So only their sum proves the bound. */
+    private static long countWorkForEqualTypes(int typeCount) {
+        PackingNode node = createNode(typeCount);
         List<HostCut> cuts = IntStream.range(0, 2)
-                .mapToObj(parity -> new HostCut(
-                        HostTypeCut.newBuilder()
-                                .setConflictGroup(ConflictGroupCut.newBuilder().setGroup(parity))
-                                .build(),
-                        BigInteger.valueOf(typeCount / 4),
-                        IntStream.rangeClosed(0, typeCount)
-                                .mapToObj(hostType -> BigInteger.valueOf(hostType % 2 == parity ? 1 : 0))
-                                .toList()))
+                .mapToObj(parity ->
+                        createCut(parity, typeCount / 4, typeCount, hostType -> hostType % 2 == parity ? 1 : 0))
                 .toList();
         WorkBudget budget = new WorkBudget(Long.MAX_VALUE);
 

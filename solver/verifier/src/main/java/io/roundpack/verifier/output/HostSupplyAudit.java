@@ -167,8 +167,33 @@ final class HostSupplyAudit {
     /** The rules of an item that do not depend on its demands, so that many items share them. */
     private record NamedRules(int restriction, Set<Needs> needs, Optional<String> pinnedHost) {}
 
+    /** The result of {@link #listExcludedHosts}. Where all hosts differ, it is too long to be tested for each item. */
+    private final class ExcludedHosts {
+        final List<String> names;
+        private final Map<Integer, BigDecimal> maxCapacityByDimension = new HashMap<>();
+
+        ExcludedHosts(NamedRules namedRules) {
+            names = listExcludedHosts(namedRules);
+        }
+
+        /** Returns whether one of the physical capacities of {@code needs} exceeds that of every host. */
+        boolean lacksCapacity(Needs needs) {
+            return needs.minCapacities().entrySet().stream()
+                    .anyMatch(entry -> maxCapacityByDimension
+                                    .computeIfAbsent(entry.getKey(), this::findMaxCapacity)
+                                    .compareTo(entry.getValue())
+                            < 0);
+        }
+
+        private BigDecimal findMaxCapacity(int dimension) {
+            return names.stream()
+                    .map(name -> rules.getResources(name).get(dimension).hostCapacity())
+                    .reduce(BigDecimal.ZERO, BigDecimal::max);
+        }
+    }
+
     private void checkRestrictions() {
-        Map<NamedRules, List<String>> excludedHostsByRules = new HashMap<>();
+        Map<NamedRules, ExcludedHosts> excludedHostsByRules = new HashMap<>();
         for (int item = 0; item < instance.getItemCount(); item++) {
             if (supply.getRestriction(item) == HostSupply.UNRESTRICTED) {
                 continue;
@@ -181,7 +206,11 @@ final class HostSupplyAudit {
                             .collect(toSet()),
                     vms.stream().filter(Vm::pinned).map(Vm::currentHost).findFirst());
             List<Needs> needs = vms.stream().map(rules::getNeeds).distinct().toList();
-            for (String name : excludedHostsByRules.computeIfAbsent(namedRules, this::listExcludedHosts)) {
+            ExcludedHosts excluded = excludedHostsByRules.computeIfAbsent(namedRules, ExcludedHosts::new);
+            if (needs.stream().anyMatch(excluded::lacksCapacity)) {
+                continue;
+            }
+            for (String name : excluded.names) {
                 if (meetsNeeds(name, needs)) {
                     throw new VerificationException(
                             "no rule keeps %s off host %s", workload.describeItem(item), quoteText(name));
