@@ -6,6 +6,7 @@ usage: check_run.py DIRECTORY
 It needs only Python's standard library and shares no code with Roundpack. docs/verification.md specifies the files.
 """
 
+import base64
 import csv
 import json
 import math
@@ -13,6 +14,7 @@ import operator
 import re
 import sys
 from collections import Counter, defaultdict
+from collections.abc import Set
 from fractions import Fraction
 from functools import reduce
 from itertools import groupby
@@ -35,6 +37,48 @@ def check_condition(condition, message):
 
 def read_json(path):
     return json.loads(path.read_text(encoding="utf-8"), parse_float=Fraction)
+
+
+class HostBitmap(Set):
+    """An entry of host_sets. Thousands of them would not fit into memory as sets of names."""
+
+    def __init__(self, index_by_host: dict[str, int], bitmap: str) -> None:
+        self.index_by_host, self.bits = index_by_host, base64.b64decode(bitmap, validate=True)
+        self.size = bin(int.from_bytes(self.bits, "little")).count("1")
+
+    @classmethod
+    def _from_iterable(cls, hosts) -> frozenset:
+        return frozenset(hosts)
+
+    def __contains__(self, host) -> bool:
+        index = self.index_by_host.get(host)
+        return index is not None and index // 8 < len(self.bits) and bool(self.bits[index // 8] >> index % 8 & 1)
+
+    def __iter__(self):
+        return filter(self.__contains__, self.index_by_host)
+
+    def __len__(self) -> int:
+        return self.size
+
+    # Each entry is one object, and the sets are compared only as keys of caches.
+    __eq__, __hash__ = object.__eq__, object.__hash__
+
+
+def resolve_host_sets(instance: dict) -> None:
+    """Replaces each index into host_sets with its set."""
+    table = instance.get("host_sets", {"hosts": [], "bitmaps": []})
+    index_by_host = {host: index for index, host in enumerate(table["hosts"])}
+    host_sets = [HostBitmap(index_by_host, bitmap) for bitmap in table["bitmaps"]]
+    for vm in instance["vms"] + instance.get("stopped_vms", []):
+        for field in ("allowed_hosts", "placement_hosts"):
+            if isinstance(vm.get(field), int):
+                check_condition(0 <= vm[field] < len(host_sets), f"{field} ({vm[field]}) is no index into host_sets")
+                vm[field] = host_sets[vm[field]]
+
+
+def get_allowed_hosts(vm: dict) -> Set:
+    hosts = vm.get("allowed_hosts", [])
+    return hosts if isinstance(hosts, HostBitmap) else frozenset(hosts)
 
 
 def read_rows(path):
@@ -232,7 +276,7 @@ class HostRules:
             if vm.get("current_host") is not None:
                 quantity = min(quantity, self.resources_by_host[vm["current_host"]][dimension]["host_capacity"])
             min_capacities.append((dimension, quantity))
-        return frozenset(vm.get("required_labels", [])), frozenset(vm.get("allowed_hosts", [])), tuple(min_capacities)
+        return frozenset(vm.get("required_labels", [])), get_allowed_hosts(vm), tuple(min_capacities)
 
     def find_violated_rule(self, needs: tuple, host: str) -> str:
         """Returns the rule that keeps a VM with `needs` off `host`, or an empty string."""
@@ -985,7 +1029,7 @@ def combine_needs(needs: list[tuple]) -> tuple:
     allowed_sets = [allowed_hosts for _, allowed_hosts, _ in needs if allowed_hosts]
     return (
         frozenset().union(*(labels for labels, _, _ in needs)),
-        reduce(frozenset.intersection, allowed_sets) if allowed_sets else frozenset(),
+        reduce(operator.and_, allowed_sets) if allowed_sets else frozenset(),
         tuple(capacity for _, _, min_capacities in needs for capacity in min_capacities),
     )
 
@@ -1130,6 +1174,7 @@ def check_run(directory):
     instance, result = read_json(directory / "instance.json"), read_json(directory / "result.json")
     check_condition(instance["format_version"] in (1, 2, 3), "instance.json: format_version must be from 1 to 3")
     instance["rule_host_count"] = 0
+    resolve_host_sets(instance)
     rows, certificate = read_rows(directory / "placement.csv"), read_json(directory / "root-prices.json")
     if instance["format_version"] == STOPPED_VMS_VERSION:
         rows += add_stopped_vms(directory, instance)

@@ -8,6 +8,7 @@ import io.roundpack.drivers.Action.Migration;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.FailureDomain;
 import io.roundpack.model.Host;
+import io.roundpack.model.HostNames;
 import io.roundpack.model.InputSource;
 import io.roundpack.model.RunFacts;
 import io.roundpack.model.UnplannedVm;
@@ -17,15 +18,19 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
 /** Derives the workload of a further plan: the present state, without the actions that have proved impossible. */
 final class ReplanInput {
     private final HostClusterState state;
+    private final Map<Set<FailureDomain>, Set<String>> hostsByClosedDomains = new HashMap<>();
     private final History history;
     private final boolean controlsPower;
     private final boolean reservesDomains;
@@ -159,6 +164,15 @@ final class ReplanInput {
                 : row.isRunning();
     }
 
+    private Set<String> listHostsOutside(Set<FailureDomain> domains) {
+        HostNames names = HostNames.numberNames(state.workload.getCurrentHostNames());
+        BitSet indexes = new BitSet();
+        state.workload.getCurrentHostNames().stream()
+                .filter(host -> !domains.contains(state.workload.getFailureDomain(host)))
+                .forEach(host -> indexes.set(names.getIndex(host)));
+        return names.createSet(indexes);
+    }
+
     /** Keeps the VM out of the failure domains in which its spread groups have an immovable member. */
     private void excludeDomains(VmRow row, VmBuilder builder) {
         Set<FailureDomain> domains = row.spreadGroups.stream()
@@ -167,9 +181,7 @@ final class ReplanInput {
                 .map(member -> state.workload.getFailureDomain(requireNonNull(member.host)))
                 .collect(toSet());
         if (!domains.isEmpty()) {
-            Set<String> hosts = state.workload.getCurrentHostNames().stream()
-                    .filter(host -> !domains.contains(state.workload.getFailureDomain(host)))
-                    .collect(toSet());
+            Set<String> hosts = hostsByClosedDomains.computeIfAbsent(domains, this::listHostsOutside);
             if (row.isPlaced() && state.workload.toleratesFailure()) {
                 builder.restrictFinalHosts(hosts);
             } else {
@@ -221,8 +233,7 @@ final class ReplanInput {
                 demands.add(demand.longValueExact());
                 quantities.add(demand.divide(scale));
             }
-            Set<String> allowedHosts =
-                    row.allowedHosts.stream().filter(hostNames::contains).collect(toSet());
+            Set<String> allowedHosts = HostNames.filterSet(row.allowedHosts, hostNames::contains);
             vms.add(new Vm(row.name, row.getVm().row(), demands, row.affinityGroup, row.antiAffinityGroups, null)
                     .withHostRules(row.requiredLabels, allowedHosts.isEmpty() ? row.allowedHosts : allowedHosts)
                     .withPlacementHosts(row.placementHosts)

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.roundpack.model.HostNames;
 import io.roundpack.model.UnplannedVm;
 import io.roundpack.model.Vm;
 import java.util.List;
@@ -114,7 +115,7 @@ final class VmBuilder {
         if (hosts.containsAll(ownHosts)) {
             return ownHosts;
         }
-        Set<String> commonHosts = Sets.intersection(ownHosts, hosts);
+        Set<String> commonHosts = HostNames.filterSet(ownHosts, hosts::contains);
         return !commonHosts.isEmpty() ? commonHosts : host == null ? ownHosts : Set.of(host);
     }
 

@@ -1,24 +1,31 @@
 package io.roundpack.model;
 
-import static java.util.stream.Collectors.toSet;
-
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.SetMultimap;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The hosts and failure domains that the members of a group occupy outside the placement. Their partners must not enter these. */
 final class FixedPartners {
-    private final List<Host> hosts;
+    private final HostNames hostNames;
+    private final BitSet openHosts;
+    private final ListMultimap<FailureDomain, Integer> indexesByDomain = ArrayListMultimap.create();
     private final Map<String, Host> hostsByName = new HashMap<>();
     private final SetMultimap<String, String> hostsByAntiAffinityGroup = HashMultimap.create();
     private final SetMultimap<String, FailureDomain> domainsBySpreadGroup = HashMultimap.create();
 
     /** Takes those of {@code rows} that no plan can move: the running ones, and the stopped ones on a host that is off or unavailable. */
     FixedPartners(List<Host> hosts, List<UnplannedVm> rows) {
-        this.hosts = hosts;
+        hostNames = HostNames.numberHosts(hosts);
+        openHosts = hostNames.findIndexes(hosts, Host::acceptsVms);
+        hosts.forEach(host -> indexesByDomain.put(host.getDomain(), hostNames.getIndex(host.name())));
         hosts.forEach(host -> hostsByName.put(host.name(), host));
         for (UnplannedVm row : rows) {
             Host host = hostsByName.get(row.host());
@@ -42,27 +49,36 @@ final class FixedPartners {
                 || spreadGroups.stream().anyMatch(group -> domainsBySpreadGroup.containsEntry(group, host.getDomain()));
     }
 
+    /** Returns the indexes, by {@link HostNames}, of the hosts that the groups block. Spread groups do not block {@code exemptDomain}. */
+    BitSet findBlockedHosts(
+            List<String> antiAffinityGroups, Set<String> spreadGroups, @Nullable FailureDomain exemptDomain) {
+        BitSet blockedHosts = new BitSet();
+        antiAffinityGroups.forEach(
+                group -> blockedHosts.or(hostNames.findIndexes(hostsByAntiAffinityGroup.get(group))));
+        spreadGroups.stream()
+                .flatMap(group -> domainsBySpreadGroup.get(group).stream())
+                .filter(domain -> !domain.equals(exemptDomain))
+                .forEach(domain -> indexesByDomain.get(domain).forEach(blockedHosts::set));
+        return blockedHosts;
+    }
+
     /** Returns {@code vm} without the blocked hosts, unless no other is left. It may stay in its present failure domain. */
     Vm restrictVm(Vm vm, boolean toleratesFailure) {
         if (vm.pinned()
                 || !hasPartner(vm.antiAffinityGroups(), vm.spreadGroups())
-                || !hostsByName.keySet().containsAll(vm.allowedHosts())) {
+                || !hostNames.containsAll(vm.allowedHosts())) {
             return vm;
         }
         Host currentHost = hostsByName.get(vm.currentHost());
-        List<Host> candidates = hosts.stream()
-                .filter(host ->
-                        host.acceptsVms() && host.meetsRules(Set.of(), vm.allowedHosts()) && vm.mayEndOn(host.name()))
-                .toList();
-        Set<String> names = candidates.stream()
-                .filter(host -> !blocksHost(
-                        vm.antiAffinityGroups(),
-                        currentHost != null && currentHost.getDomain().equals(host.getDomain())
-                                ? Set.of()
-                                : vm.spreadGroups(),
-                        host))
-                .map(Host::name)
-                .collect(toSet());
-        return names.isEmpty() || names.size() == candidates.size() ? vm : vm.confineTo(names, toleratesFailure);
+        BitSet hosts = (BitSet) openHosts.clone();
+        Stream.of(vm.allowedHosts(), vm.placementHosts())
+                .filter(names -> !names.isEmpty())
+                .forEach(names -> hosts.and(hostNames.findIndexes(names)));
+        int candidateCount = hosts.cardinality();
+        hosts.andNot(findBlockedHosts(
+                vm.antiAffinityGroups(), vm.spreadGroups(), currentHost == null ? null : currentHost.getDomain()));
+        return hosts.isEmpty() || hosts.cardinality() == candidateCount
+                ? vm
+                : vm.confineTo(hostNames.createSet(hosts), toleratesFailure);
     }
 }

@@ -1,12 +1,15 @@
 package io.roundpack.model;
 
+import com.google.common.base.Suppliers;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -19,6 +22,8 @@ import java.util.stream.IntStream;
 final class HostRestrictions {
     private final HostSizes sizes;
     private final IndexSet allHosts;
+    private final Supplier<HostNames> hostNames;
+    private final Supplier<int[]> hostByNameIndex;
     private final Map<String, IndexSet> hostsByLabel = new HashMap<>();
     private final Map<MinCapacity, IndexSet> hostsByMinCapacity = new HashMap<>();
     private final Map<Rules, IndexSet> hostsByRules = new HashMap<>();
@@ -35,6 +40,10 @@ final class HostRestrictions {
     HostRestrictions(List<Host> hosts, HostSizes sizes, List<Integer> physicalDimensions) {
         this.sizes = sizes;
         allHosts = IndexSet.createRange(0, hosts.size());
+        hostNames = Suppliers.memoize(() -> HostNames.numberHosts(hosts));
+        hostByNameIndex = Suppliers.memoize(() -> hostNames.get().getNames().stream()
+                .mapToInt(sizes::findHostIndex)
+                .toArray());
         Map<String, IntStream.Builder> buildersByLabel = new HashMap<>();
         for (int host = 0; host < hosts.size(); host++) {
             for (String label : hosts.get(host).labels()) {
@@ -115,11 +124,7 @@ final class HostRestrictions {
     }
 
     private IndexSet computeHosts(Rules rules) {
-        IndexSet hosts = rules.allowedHosts().isEmpty()
-                ? allHosts
-                : IndexSet.copyOf(rules.allowedHosts().stream()
-                        .mapToInt(sizes::findHostIndex)
-                        .filter(host -> host != Workload.NO_HOST));
+        IndexSet hosts = rules.allowedHosts().isEmpty() ? allHosts : findNamedHosts(rules.allowedHosts());
         for (String label : rules.requiredLabels()) {
             hosts = hosts.intersect(hostsByLabel.getOrDefault(label, IndexSet.EMPTY));
         }
@@ -127,6 +132,18 @@ final class HostRestrictions {
             hosts = hosts.intersect(hostsByMinCapacity.computeIfAbsent(capacity, this::computeHosts));
         }
         return internSet(hosts);
+    }
+
+    private IndexSet findNamedHosts(Set<String> names) {
+        if (!HostNames.isBitmap(names)) {
+            return IndexSet.copyOf(
+                    names.stream().mapToInt(sizes::findHostIndex).filter(host -> host != Workload.NO_HOST));
+        }
+        BitSet indexes = hostNames.get().findIndexes(names);
+        int[] hosts = hostByNameIndex.get();
+        BitSet namedHosts = new BitSet();
+        indexes.stream().forEach(index -> namedHosts.set(hosts[index]));
+        return IndexSet.copyOf(namedHosts);
     }
 
     private IndexSet computeHosts(MinCapacity capacity) {

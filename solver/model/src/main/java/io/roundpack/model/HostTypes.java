@@ -86,8 +86,8 @@ final class HostTypes {
             restrictionByItem.add(
                     pinnedHosts[item] == Workload.NO_HOST
                             ? restrictionByHosts.computeIfAbsent(
-                                    hostsByItem.get(item), key -> assignRestriction(key.stream(), restrictionByTypes))
-                            : assignRestriction(IntStream.of(pinnedHosts[item]), restrictionByTypes));
+                                    hostsByItem.get(item), key -> assignRestriction(key, restrictionByTypes))
+                            : assignRestriction(IndexSet.of(pinnedHosts[item]), restrictionByTypes));
         }
         supply = new HostSupply(
                 types, List.copyOf(restrictionByTypes.keySet()), restrictionByItem.build(), minHostCount);
@@ -128,9 +128,12 @@ final class HostTypes {
         for (IndexSet hostSet : hostSets) {
             long firstClass = classCount;
             Map<Long, Long> newClasses = new HashMap<>();
-            hostSet.stream()
-                    .forEach(host -> classByHost[host] =
-                            newClasses.computeIfAbsent(classByHost[host], key -> firstClass + newClasses.size()));
+            // A set and its complement refine alike.
+            IntStream members = hostSet.size() <= hosts.size() / 2
+                    ? hostSet.stream()
+                    : IntStream.range(0, hosts.size()).filter(host -> !hostSet.contains(host));
+            members.forEach(host -> classByHost[host] =
+                    newClasses.computeIfAbsent(classByHost[host], key -> firstClass + newClasses.size()));
             classCount += newClasses.size();
         }
         Map<Long, Integer> typeByClass = new HashMap<>();
@@ -159,8 +162,13 @@ final class HostTypes {
         builders.forEach(builder -> hostsByType.add(builder.build()));
     }
 
-    private int assignRestriction(IntStream hosts, Map<IndexSet, Integer> restrictionByTypes) {
-        IndexSet types = IndexSet.copyOf(hosts.map(this::getType).filter(type -> type != Workload.NO_TYPE));
+    private int assignRestriction(IndexSet hosts, Map<IndexSet, Integer> restrictionByTypes) {
+        BitSet hostTypes = new BitSet();
+        Arrays.stream(hosts.toArray())
+                .map(this::getType)
+                .filter(type -> type != Workload.NO_TYPE)
+                .forEach(hostTypes::set);
+        IndexSet types = IndexSet.copyOf(hostTypes);
         return types.size() == hostsByType.size() - 1
                 ? HostSupply.UNRESTRICTED
                 : restrictionByTypes.computeIfAbsent(types, key -> restrictionByTypes.size() + 1);

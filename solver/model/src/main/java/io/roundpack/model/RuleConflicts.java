@@ -99,11 +99,14 @@ final class RuleConflicts {
     private void checkHostNames(List<UnplannedVm> unplannedVms) {
         Set<String> names = new HashSet<>();
         hosts.forEach(host -> names.add(host.name()));
+        HostNames hostNames = HostNames.numberNames(names);
         SetMultimap<String, String> vmsByUnknownName = LinkedHashMultimap.create();
         for (List<Vm> members : vmsByItem) {
             for (Vm vm : members) {
-                Sets.difference(vm.allowedHosts(), names)
-                        .forEach(name -> vmsByUnknownName.put(name, vm.formatReference()));
+                if (!hostNames.containsAll(vm.allowedHosts())) {
+                    Sets.difference(vm.allowedHosts(), names)
+                            .forEach(name -> vmsByUnknownName.put(name, vm.formatReference()));
+                }
             }
         }
         for (UnplannedVm vm : unplannedVms) {

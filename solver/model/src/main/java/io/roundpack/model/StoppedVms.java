@@ -6,9 +6,11 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -42,11 +44,18 @@ final class StoppedVms {
 
     private record Group(GroupKind kind, String name) {}
 
+    private record HostRules(Set<String> requiredLabels, Set<String> allowedHosts, List<BigDecimal> minCapacities) {}
+
     private final InputSource source;
     private final List<Host> hosts;
     private final HostSizes sizes;
     private final ViolationPolicy policy;
     private final int[] openHosts;
+    private final HostNames hostNames;
+    /** The open hosts that accept a row but for its groups, by the indexes of {@link #hostNames}. */
+    private final Map<HostRules, BitSet> hostsByRules = new HashMap<>();
+
+    private final Map<FailureDomain, BitSet> hostsByDomain = new HashMap<>();
 
     private final Set<String> names = new HashSet<>();
     /** For each member, whether it may end on the host with an index. */
@@ -69,6 +78,7 @@ final class StoppedVms {
         this.hosts = hosts;
         this.sizes = sizes;
         this.policy = policy;
+        hostNames = HostNames.numberHosts(hosts);
         openHosts = IntStream.range(0, hosts.size())
                 .filter(host -> hosts.get(host).acceptsVms())
                 .toArray();
@@ -265,16 +275,26 @@ final class StoppedVms {
 
     /** A stopped VM may stay on a host that its rules bar. Unknown names remain, so that they are reported. */
     private Set<String> listAllowedHosts(UnplannedVm row, boolean keepsDomain) {
-        Object ownDomain = getHost(row.host()).getDomain();
-        return Stream.of(
-                        Stream.of(row.host()),
-                        IntStream.of(openHosts)
-                                .filter(host -> acceptsVm(row, host)
-                                        && (!keepsDomain
-                                                || hosts.get(host).getDomain().equals(ownDomain)))
-                                .mapToObj(host -> hosts.get(host).name()),
-                        row.allowedHosts().stream().filter(name -> sizes.findHostIndex(name) == Workload.NO_HOST))
-                .flatMap(stream -> stream)
-                .collect(toSet());
+        BitSet indexes = (BitSet) hostsByRules
+                .computeIfAbsent(
+                        new HostRules(row.requiredLabels(), row.allowedHosts(), row.minCapacities()),
+                        unused -> hostNames.findIndexes(
+                                hosts,
+                                host -> host.acceptsVms()
+                                        && row.acceptsHost(host, sizes.getResources(sizes.findHostIndex(host.name())))))
+                .clone();
+        indexes.andNot(
+                fixedPartners.findBlockedHosts(row.antiAffinityGroups(), row.spreadGroups(), /* exemptDomain= */ null));
+        if (keepsDomain) {
+            indexes.and(hostsByDomain.computeIfAbsent(
+                    getHost(row.host()).getDomain(),
+                    domain -> hostNames.findIndexes(
+                            hosts, host -> host.getDomain().equals(domain))));
+        }
+        indexes.set(hostNames.getIndex(row.host()));
+        Set<String> knownHosts = hostNames.createSet(indexes);
+        Set<String> unknownHosts =
+                Sets.filter(row.allowedHosts(), name -> sizes.findHostIndex(name) == Workload.NO_HOST);
+        return unknownHosts.isEmpty() ? knownHosts : Sets.union(knownHosts, unknownHosts);
     }
 }

@@ -46,9 +46,9 @@ public record Vm(
     public Vm {
         spreadGroups = ImmutableSortedSet.copyOf(spreadGroups);
         requiredLabels = ImmutableSortedSet.copyOf(requiredLabels);
-        allowedHosts = ImmutableSortedSet.copyOf(allowedHosts);
-        placementHosts = ImmutableSortedSet.copyOf(placementHosts);
-        restartHosts = restartHosts == null ? null : ImmutableSortedSet.copyOf(restartHosts);
+        allowedHosts = HostNames.copySet(allowedHosts);
+        placementHosts = HostNames.copySet(placementHosts);
+        restartHosts = restartHosts == null ? null : HostNames.copySet(restartHosts);
         exactDemands = exactDemands.isEmpty()
                 ? List.of()
                 : exactDemands.stream().map(Resource::normalizeQuantity).toList();

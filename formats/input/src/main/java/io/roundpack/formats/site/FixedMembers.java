@@ -1,20 +1,21 @@
 package io.roundpack.formats.site;
 
-import static com.google.common.collect.ImmutableSortedSet.toImmutableSortedSet;
 import static io.roundpack.formats.table.LabelChecker.computeWordKey;
 import static io.roundpack.model.BadInputException.quoteText;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
 import io.roundpack.formats.vms.OutsideVms;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Host;
+import io.roundpack.model.HostNames;
 import io.roundpack.model.UnplannedVm;
 import io.roundpack.model.Vm;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -59,8 +61,10 @@ final class FixedMembers {
     List<Vm> restrictPartners(List<Vm> vms, List<Host> hosts, Predicate<Vm> isExcluded, boolean toleratesFailure) {
         List<String> problems = new ArrayList<>();
         Map<Set<String>, Set<String>> hostsByClosedDomains = new HashMap<>();
-        List<String> acceptingHosts =
-                hosts.stream().filter(Host::acceptsVms).map(Host::name).toList();
+        HostNames hostNames = HostNames.numberHosts(hosts);
+        Set<String> acceptingHosts = hostNames.createSet(hostNames.findIndexes(hosts, Host::acceptsVms));
+        Supplier<ListMultimap<String, Host>> hostsByDomain =
+                Suppliers.memoize(() -> Multimaps.index(hosts, host -> computeWordKey(host.failureDomain())));
         List<Vm> restrictedVms = new ArrayList<>();
         for (Vm vm : vms) {
             Optional<UnplannedVm> partner = vm.pinned() ? Optional.empty() : outsideVms.findAffinityPartner(vm);
@@ -77,7 +81,8 @@ final class FixedMembers {
                 continue;
             }
             Set<String> openHosts = hostsByClosedDomains.computeIfAbsent(
-                    new HashSet<>(partnersByDomain.keySet()), domains -> listOpenHosts(hosts, domains));
+                    new HashSet<>(partnersByDomain.keySet()),
+                    domains -> listOpenHosts(hostNames, hostsByDomain.get(), domains));
             restrictedVms.add(findRemainingHosts(vm, partnersByDomain, openHosts, hosts, acceptingHosts, problems)
                     .map(names -> vm.confineTo(names, toleratesFailure))
                     .orElse(vm));
@@ -98,13 +103,19 @@ final class FixedMembers {
     }
 
     /** An unknown domain may be any other. The hosts' states do not matter, because apply changes them. */
-    private static Set<String> listOpenHosts(List<Host> hosts, Set<String> closedDomains) {
-        return hosts.stream()
-                .filter(host -> !closedDomains.contains("")
-                        && !host.failureDomain().isEmpty()
-                        && !closedDomains.contains(computeWordKey(host.failureDomain())))
-                .map(Host::name)
-                .collect(toImmutableSortedSet(Comparator.<String>naturalOrder()));
+    private static Set<String> listOpenHosts(
+            HostNames hostNames, ListMultimap<String, Host> hostsByDomain, Set<String> closedDomains) {
+        if (closedDomains.contains("")) {
+            return Set.of();
+        }
+        BitSet indexes = new BitSet();
+        indexes.set(0, hostNames.getNames().size());
+        hostsByDomain.get("").stream()
+                .filter(host -> host.failureDomain().isEmpty())
+                .forEach(host -> indexes.clear(hostNames.getIndex(host.name())));
+        closedDomains.forEach(
+                domain -> hostsByDomain.get(domain).forEach(host -> indexes.clear(hostNames.getIndex(host.name()))));
+        return hostNames.createSet(indexes);
     }
 
     /** Returns nothing if the partners leave the VM all its hosts. */
@@ -113,11 +124,11 @@ final class FixedMembers {
             Map<String, UnplannedVm> partnersByDomain,
             Set<String> openHosts,
             List<Host> hosts,
-            List<String> acceptingHosts,
+            Set<String> acceptingHosts,
             List<String> problems) {
         Set<String> ownHosts = vm.pinned() ? Set.of(String.valueOf(vm.currentHost())) : vm.allowedHosts();
         Set<String> remainingHosts = ownHosts.isEmpty() ? openHosts : Sets.intersection(ownHosts, openHosts);
-        if (Collections.disjoint(remainingHosts, acceptingHosts)) {
+        if (remainingHosts.stream().noneMatch(acceptingHosts::contains)) {
             problems.add(describeConflict(vm, partnersByDomain, hosts));
         }
         if (remainingHosts.isEmpty()) {

@@ -51,6 +51,7 @@ public final class InstanceJson {
         Instance instance = workload.getInstance();
         Map<String, Object> fields = new LinkedHashMap<>();
         int version = selectVersion(workload);
+        HostSetsJson hostSets = new HostSetsJson(workload.getHosts());
         fields.put("format_version", version);
         fields.put("source", SourceJson.formatSource(workload.getSource()));
         fields.put(
@@ -60,7 +61,9 @@ public final class InstanceJson {
                         .toList());
         fields.put(
                 "vms",
-                workload.getInputVms().stream().map(InstanceJson::formatVm).toList());
+                workload.getInputVms().stream()
+                        .map(vm -> formatVm(vm, hostSets))
+                        .toList());
         putUnlessDefault(
                 fields,
                 "hosts",
@@ -72,7 +75,8 @@ public final class InstanceJson {
                         .map(InstanceJson::formatUnplannedVm)
                         .toList());
         // The remaining fields derive from those above. They spare an outside checker that derivation.
-        putUnlessDefault(fields, "stopped_vms", formatStoppedVms(workload));
+        putUnlessDefault(fields, "stopped_vms", formatStoppedVms(workload, hostSets));
+        hostSets.putSets(fields);
         fields.put(
                 "vm_items",
                 IntStream.range(0, workload.getVms().size())
@@ -85,7 +89,7 @@ public final class InstanceJson {
                         .mapToObj(item -> formatItem(instance, item))
                         .toList());
         if (version != ONE_SIZE_VERSION) {
-            putHostSupply(fields, workload);
+            putHostSupply(fields, workload, /* usesBitmaps= */ !hostSets.isEmpty());
         }
         try {
             return CODEC.asBytes(fields);
@@ -111,8 +115,9 @@ public final class InstanceJson {
             List<Resource> resources = document.getObjects("resources").stream()
                     .map(InstanceJson::parseResource)
                     .toList();
+            List<Set<String>> hostSets = HostSetsJson.parseSets(document);
             List<Vm> vms = document.getObjects("vms").stream()
-                    .map(InstanceJson::parseVm)
+                    .map(fields -> parseVm(fields, hostSets))
                     .toList();
             List<Host> hosts = document.findObjects("hosts").stream()
                     .map(InstanceJson::parseHost)
@@ -170,7 +175,7 @@ public final class InstanceJson {
         return fields;
     }
 
-    private static void putHostSupply(Map<String, Object> fields, Workload workload) {
+    private static void putHostSupply(Map<String, Object> fields, Workload workload, boolean usesBitmaps) {
         HostSupply supply = workload.getInstance().getHostSupply();
         putUnlessDefault(fields, "physical_dimensions", workload.listPhysicalDimensions());
         putUnlessDefault(fields, "min_host_count", supply.getMinHostCount());
@@ -196,15 +201,9 @@ public final class InstanceJson {
                 fields,
                 "restrictions",
                 IntStream.range(1, supply.getRestrictionCount())
-                        .mapToObj(restriction ->
-                                supply.getAllowedTypes(restriction).toArray())
+                        .mapToObj(supply::getAllowedTypes)
+                        .map(types -> usesBitmaps ? HostSetsJson.formatBitmap(types) : types.toArray())
                         .toList());
-    }
-
-    private static void putHostRules(
-            Map<String, @Nullable Object> fields, Set<String> requiredLabels, Set<String> allowedHosts) {
-        putUnlessDefault(fields, "required_labels", List.copyOf(requiredLabels));
-        putUnlessDefault(fields, "allowed_hosts", List.copyOf(allowedHosts));
     }
 
     private static Map<String, Object> formatResource(Resource resource) {
@@ -234,7 +233,7 @@ public final class InstanceJson {
                 Strings.nullToEmpty(fields.findText("sample")));
     }
 
-    private static Map<String, @Nullable Object> formatVm(Vm vm) {
+    private static Map<String, @Nullable Object> formatVm(Vm vm, HostSetsJson hostSets) {
         Map<String, @Nullable Object> fields = new LinkedHashMap<>();
         fields.put("name", vm.name());
         putUnlessDefault(fields, "id", Strings.emptyToNull(vm.id()));
@@ -245,24 +244,29 @@ public final class InstanceJson {
         fields.put("anti_affinity_groups", vm.antiAffinityGroups());
         fields.put("current_host", vm.currentHost());
         fields.put("pinned", vm.pinned() ? true : null);
-        putHostRules(fields, vm.requiredLabels(), vm.allowedHosts());
+        putUnlessDefault(fields, "required_labels", List.copyOf(vm.requiredLabels()));
+        if (!vm.allowedHosts().isEmpty()) {
+            fields.put("allowed_hosts", hostSets.formatHosts(vm.allowedHosts()));
+        }
         putUnlessDefault(fields, "spread_groups", List.copyOf(vm.spreadGroups()));
-        putUnlessDefault(fields, "placement_hosts", List.copyOf(vm.placementHosts()));
+        if (!vm.placementHosts().isEmpty()) {
+            fields.put("placement_hosts", hostSets.formatHosts(vm.placementHosts()));
+        }
         if (vm.restartHosts() != null) {
-            fields.put("restart_hosts", List.copyOf(vm.restartHosts()));
+            fields.put("restart_hosts", hostSets.formatHosts(vm.restartHosts()));
         }
         return fields;
     }
 
     /** Each has the index of its row in unplanned_vms.  */
-    private static List<Map<String, @Nullable Object>> formatStoppedVms(Workload workload) {
+    private static List<Map<String, @Nullable Object>> formatStoppedVms(Workload workload, HostSetsJson hostSets) {
         List<UnplannedVm> rows = workload.getUnplannedVms();
         List<Map<String, @Nullable Object>> entries = new ArrayList<>();
         Map<UnplannedVm, Integer> indexByRow = new IdentityHashMap<>();
         IntStream.range(0, rows.size()).forEach(index -> indexByRow.put(rows.get(index), index));
         for (Vm vm : workload.getVms()) {
             if (vm.stoppedRow() != null) {
-                Map<String, @Nullable Object> fields = formatVm(vm);
+                Map<String, @Nullable Object> fields = formatVm(vm, hostSets);
                 fields.put("unplanned_index", indexByRow.get(vm.stoppedRow()));
                 entries.add(fields);
             }
@@ -270,7 +274,7 @@ public final class InstanceJson {
         return entries;
     }
 
-    private static Vm parseVm(JsonFields fields) {
+    private static Vm parseVm(JsonFields fields, List<Set<String>> hostSets) {
         return new Vm(
                 fields.getText("name"),
                 fields.getNumber("row").intValueExact(),
@@ -283,11 +287,11 @@ public final class InstanceJson {
                 fields.isTrue("pinned"),
                 fields.findNumbers("exact_demands"),
                 Set.copyOf(fields.findTexts("required_labels")),
-                Set.copyOf(fields.findTexts("allowed_hosts")),
+                HostSetsJson.parseHosts(fields, "allowed_hosts", hostSets),
                 Set.copyOf(fields.findTexts("spread_groups")),
                 Strings.nullToEmpty(fields.findText("id")),
-                Set.copyOf(fields.findTexts("placement_hosts")),
-                fields.hasField("restart_hosts") ? Set.copyOf(fields.findTexts("restart_hosts")) : null,
+                HostSetsJson.parseHosts(fields, "placement_hosts", hostSets),
+                fields.hasField("restart_hosts") ? HostSetsJson.parseHosts(fields, "restart_hosts", hostSets) : null,
                 /* stoppedRow= */ null);
     }
 
@@ -332,7 +336,8 @@ public final class InstanceJson {
         putUnlessDefault(fields, "affinity_group", vm.affinityGroup());
         putUnlessDefault(fields, "anti_affinity_groups", vm.antiAffinityGroups());
         putUnlessDefault(fields, "pinned", vm.pinned());
-        putHostRules(fields, vm.requiredLabels(), vm.allowedHosts());
+        putUnlessDefault(fields, "required_labels", List.copyOf(vm.requiredLabels()));
+        putUnlessDefault(fields, "allowed_hosts", List.copyOf(vm.allowedHosts()));
         putUnlessDefault(fields, "spread_groups", List.copyOf(vm.spreadGroups()));
         putUnlessDefault(fields, "min_capacities", vm.minCapacities());
         return fields;

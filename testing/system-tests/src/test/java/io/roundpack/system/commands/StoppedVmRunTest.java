@@ -1,5 +1,6 @@
 package io.roundpack.system.commands;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -8,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -233,6 +235,30 @@ class StoppedVmRunTest extends CommandTestBase {
                 .contains("placement.csv");
         assertThat(harness.startStandaloneChecker(output).expectExit(1).readStderr())
                 .contains("placement_hosts");
+    }
+
+    /** With more than 64 hosts, instance.json stores the hosts of db as a bitmap. */
+    @ParameterizedTest
+    @CsvSource({"0, allowed_hosts", "1, placement_hosts"})
+    void bothCheckersReadTheBitmapOfAVmWithAFixedPartner(int failureCount, String field) throws IOException {
+        solveTables(
+                0,
+                "name,cpu,current_host,state,spread_group,pinned/db,2,h1,running,db,/standby,2,cold,stopped,db,"
+                        + "/ldap,1,near,running,,true",
+                "name,cpu,state,failure_domain/near,8,on,r2/cold,8,off,r2"
+                        + IntStream.range(0, 70)
+                                .mapToObj(host -> "/h" + host + ",8,on,r1")
+                                .collect(joining()),
+                "--tolerate-failures=" + failureCount);
+
+        assertThat(readFile("instance.json")).contains("\"" + field + "\":0");
+        assertThat(readFile("placement.csv")).contains("db,h1");
+
+        Files.writeString(
+                output.directory().resolve("placement.csv"),
+                readFile("placement.csv").replace("db,h1", "db,near"));
+        assertThat(harness.startStandaloneChecker(output).expectExit(1).readStderr())
+                .contains(field);
     }
 
     @ParameterizedTest
