@@ -14,6 +14,8 @@ driver's shell deletes it, directly before the program runs. The shell then writ
 | Sync the deletion | Rejected. A stalled sync would lie between the check of the inventory's age and the action |
 | Name the boot in the file | Kept. After a power loss, or on another machine, the file proves nothing |
 
+Three of 90 seeded nights then exceeded the limit on parallel moves. The simulated driver throws at the start of a failing action, so its file appeared while the action still ran. The simulation now withholds the file until the end, as it does the return.
+
 What remains is an action that has reached the platform and whose program was ended too, by its timeout or with its machine. A slow power-off and a lost one then give equal inventories ([apply-evidence.md](apply-evidence.md)), so only time can decide.
 A disabling and a power-on are now repeated or undone after 15 minutes, because a second one has no further effect. A late first one can still leave a host disabled, but harms no VM.
 

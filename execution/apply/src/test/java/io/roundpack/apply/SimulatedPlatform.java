@@ -123,6 +123,7 @@ final class SimulatedPlatform {
 
     private final Map<Action, RunningAction> running = new LinkedHashMap<>();
     private final Map<String, Action> lastHostChanges = new HashMap<>();
+    private final Map<Action, Path> earlyFailureFiles = new HashMap<>();
     private long tick;
     private int connectionCount;
     private Optional<Action> awaitedAction = Optional.empty();
@@ -245,6 +246,7 @@ final class SimulatedPlatform {
             public Set<Action> writeInventory(Path directory, Duration timeout) throws IOException {
                 synchronized (SimulatedPlatform.this) {
                     advanceTime();
+                    updateFailureFiles();
                     beforeInventory.run();
                     if (failsInventory.getAsBoolean()) {
                         throw new IOException(failureMessage);
@@ -271,6 +273,19 @@ final class SimulatedPlatform {
             }
 
             @Override
+            public void performRecordedAction(Action action, Duration timeout, Path failureFile)
+                    throws IOException, InterruptedException {
+                try {
+                    PlatformDriver.super.performRecordedAction(action, timeout, failureFile);
+                } catch (ActionFailedException e) {
+                    if (!blocksCalls && isRunning(action)) {
+                        earlyFailureFiles.put(action, failureFile);
+                    }
+                    throw e;
+                }
+            }
+
+            @Override
             public void performAction(Action action, Duration timeout) throws IOException, InterruptedException {
                 Fate fate = startAction(action, connection, timeout);
                 if (fate == Fate.HANG || fate == Fate.HANG_AND_SUCCEED) {
@@ -287,6 +302,18 @@ final class SimulatedPlatform {
                 }
             }
         };
+    }
+
+    /** Without {@link #blocksCalls}, a call throws before its action has ended. No real driver has recorded the failure by then. */
+    private void updateFailureFiles() throws IOException {
+        for (Map.Entry<Action, Path> entry : earlyFailureFiles.entrySet()) {
+            if (running.containsKey(entry.getKey())) {
+                Files.deleteIfExists(entry.getValue());
+            } else {
+                Files.writeString(entry.getValue(), failureMessage);
+            }
+        }
+        earlyFailureFiles.keySet().retainAll(running.keySet());
     }
 
     private synchronized Fate startAction(Action action, int connection, Duration timeout) throws IOException {
