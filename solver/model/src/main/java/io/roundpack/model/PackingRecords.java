@@ -19,6 +19,7 @@ import io.roundpack.records.packing.ProblemRecord;
 import io.roundpack.records.packing.RestrictionRecord;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -27,6 +28,12 @@ import java.util.stream.IntStream;
 
 /** Converts instances and placements to and from their stored form. */
 public final class PackingRecords {
+    /**
+     * Labels can give each of thousands of restrictions thousands of host types, and a problem must fit one message. Above this
+     * total, a dense restriction is a bitmap.
+     */
+    private static final int MAX_LISTED_TYPE_COUNT = 1 << 22;
+
     private PackingRecords() {}
 
     public static ProblemRecord toRecord(Instance instance) {
@@ -41,11 +48,10 @@ public final class PackingRecords {
                     .setMaxCount(type.maxCount())
                     .setExtraCost(type.cost() - 1);
         }
-        for (int restriction = 1; restriction < supply.getRestrictionCount(); restriction++) {
-            RestrictionRecord.Builder restrictionRecord = record.addRestrictionsBuilder();
-            for (int type : supply.getAllowedTypes(restriction).toArray()) {
-                restrictionRecord.addHostTypes(type);
-            }
+        boolean usesBitmaps =
+                supply.getRestrictions().stream().mapToLong(IndexSet::size).sum() > MAX_LISTED_TYPE_COUNT;
+        for (IndexSet types : supply.getRestrictions()) {
+            record.addRestrictions(toRecord(types, usesBitmaps && types.size() > supply.getTypeCount() / Byte.SIZE));
         }
         for (int item = 0; item < instance.getItemCount(); item++) {
             ItemRecord.Builder itemRecord = record.addItemsBuilder().setRestriction(supply.getRestriction(item));
@@ -53,6 +59,20 @@ public final class PackingRecords {
             Arrays.stream(instance.copyConflictGroups(item)).forEach(itemRecord::addConflictGroups);
         }
         instance.getFailureRules().ifPresent(rules -> record.setFailureRules(toRecord(rules, instance.getItemCount())));
+        return record.build();
+    }
+
+    private static RestrictionRecord toRecord(IndexSet types, boolean isBitmap) {
+        RestrictionRecord.Builder record = RestrictionRecord.newBuilder();
+        if (isBitmap) {
+            BitSet bits = new BitSet();
+            types.addTo(bits);
+            return record.setHostTypeBits(ByteString.copyFrom(bits.toByteArray()))
+                    .build();
+        }
+        for (int type : types.toArray()) {
+            record.addHostTypes(type);
+        }
         return record.build();
     }
 
@@ -142,7 +162,11 @@ public final class PackingRecords {
                         "A restriction's host type (" + type + ") must be from 1 to " + existingTypeCount + ".");
             }
         }
-        return IndexSet.of(types);
+        // HostSupply checks the range of the bits.
+        return restriction.getHostTypeBits().isEmpty()
+                ? IndexSet.of(types)
+                : IndexSet.copyOf(BitSet.valueOf(restriction.getHostTypeBits().toByteArray()))
+                        .unite(IndexSet.of(types));
     }
 
     public static PlacementRecord toRecord(Placement placement) {
