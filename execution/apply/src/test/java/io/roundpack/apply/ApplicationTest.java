@@ -27,6 +27,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.CancellationException;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -83,8 +84,10 @@ class ApplicationTest {
                 .toList();
     }
 
-    /** Ends an apply without any cleanup once the journal has {@code action} as complete. */
+    /** Ends an apply without any cleanup once the journal has {@code action} as complete. Its started calls survive, as programs do. */
     private void killAfter(Action action) throws IOException {
+        Supplier<Scheduler> factory = options.schedulerFactory;
+        options.schedulerFactory = () -> new DrainingScheduler(factory.get());
         try (Application application = Application.open(run, platform.connect(), options)) {
             assertThatThrownBy(() -> application.execute((event, endedCount, moveCount) -> {
                         if (event.kind() == ApplyEvent.Kind.COMPLETED && action.equals(event.action())) {
@@ -93,6 +96,7 @@ class ApplicationTest {
                     }))
                     .isInstanceOf(CancellationException.class);
         }
+        options.schedulerFactory = factory;
     }
 
     @Test

@@ -287,6 +287,7 @@ class InventoryConditionsTest extends NightTestBase {
         temporary.isOn = false;
         temporary.isEnabled = false;
         platform.addVm("archive", "c", 4).isStopped = true;
+        temporary.storedVms = List.of(platform.getVm("archive"));
         solveNight();
         platform.beforeAction = action -> platform.getVm("archive").isStopped &= !(startsVm && temporary.isOn);
         options.setMaxReplans(0);

@@ -63,8 +63,12 @@ final class SeededNight {
                 .withToleratedFailures(random.nextInt(5) == 0 ? 1 : 0);
         var outcome = Nights.solveNight(platform, directory, input, new SolveOptions());
         int approvedHostCount = countApprovedHosts(directory);
+        long memberCount = platform.vms.values().stream()
+                .filter(vm -> !vm.affinityGroup.isEmpty() || !vm.spreadGroup.isEmpty())
+                .count();
         injectFaults();
         ApplyResult result = applyPlan(directory);
+        assertThat((long) repairCount).isLessThanOrEqualTo(3 * memberCount);
         if (result.getStatus() == ApplyResult.Status.ALL) {
             checkGoals(approvedHostCount);
         }

@@ -55,8 +55,8 @@ final class SimulatedPlatform {
         boolean isConnected = true;
         boolean hasAgent;
         boolean keepsOn;
-        /** The stopped VMs that it has held while it was off. */
-        List<SimVm> vmsAtBoot = List.of();
+        /** The VMs with which it may be powered off while they are stopped. */
+        List<SimVm> storedVms = List.of();
 
         SimHost(String name) {
             this.name = name;
@@ -387,9 +387,6 @@ final class SimulatedPlatform {
         HostChange change = (HostChange) action;
         SimHost host = getHost(change.host());
         lastHostChanges.put(host.name, change);
-        if (change.kind() == HostChange.Kind.POWER_ON) {
-            host.vmsAtBoot = listOccupants(host.name);
-        }
         switch (change.kind()) {
             case DISABLE, ENABLE -> host.isEnabled = change.kind() == HostChange.Kind.ENABLE;
             case POWER_OFF, POWER_ON -> host.isOn = change.kind() == HostChange.Kind.POWER_ON;
@@ -411,7 +408,7 @@ final class SimulatedPlatform {
         return host.isEnabled
                 ? Optional.of("the host is enabled")
                 : listOccupants(host.name).stream()
-                        .filter(vm -> !vm.isStopped || !host.vmsAtBoot.contains(vm))
+                        .filter(vm -> !vm.isStopped || !host.storedVms.contains(vm))
                         .findFirst()
                         .map(vm -> "the host holds " + vm.id);
     }

@@ -81,19 +81,18 @@ final class CloudReader {
         Future<List<JsonNode>> hypervisors = executor.submit(() -> listHypervisors(client));
         Future<JsonNode> aggregates = executor.submit(() -> client.get(Service.COMPUTE, "/os-aggregates"));
         Future<JsonNode> services = executor.submit(() -> client.get(Service.COMPUTE, ComputeService.PATH));
-        Future<Map<String, String>> imageReasons = executor.submit(images::readPinReasons);
         List<Server> servers =
                 call(() -> client.listPages(Service.COMPUTE, "/servers/detail?all_tenants=1", "servers", "id")).stream()
                         .map(Server::parseServer)
                         .sorted(Comparator.comparing(Server::id))
                         .toList();
+        Future<Map<String, String>> imageReasons = executor.submit(() -> images.findPinReasons(servers));
         Future<List<ServerGroup>> groups = executor.submit(this::readGroups);
         Future<Map<String, String>> portDevices = executor.submit(this::readPortDevices);
         List<Compute> computes = readComputes(await(services), await(hypervisors), await(aggregates));
         Map<String, String> devices = readChildAllocations();
         devices.putAll(await(portDevices));
-        Map<String, String> reasonsByImage = await(imageReasons);
-        servers.forEach(server -> devices.computeIfAbsent(server.id(), unused -> reasonsByImage.get(server.imageId())));
+        await(imageReasons).forEach(devices::putIfAbsent);
         Set<String> movingConsumers = new HashSet<>();
         for (JsonNode migration : call(() -> client.listPages(
                 Service.COMPUTE,

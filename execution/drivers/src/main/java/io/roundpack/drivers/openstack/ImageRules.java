@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The images whose properties bind a server to its host. They only spare Nova some rejections, so Glance is read once, and its failure stops nothing. */
+/** The images whose properties bind a server to its host. Glance is read only until it has answered once. */
 final class ImageRules {
     private static final String PROPERTY_PREFIX = "hw_";
 
@@ -20,8 +20,22 @@ final class ImageRules {
         this.client = client;
     }
 
-    /** Returns the reasons by the id of the image. */
-    synchronized Map<String, String> readPinReasons() throws IOException, InterruptedException {
+    /** Returns the reasons by the id of the server. While Glance fails, every server with an image has one. */
+    Map<String, String> findPinReasons(List<Server> servers) throws InterruptedException {
+        Map<String, String> reasons = new HashMap<>();
+        List<Server> imageServers =
+                servers.stream().filter(server -> !server.imageId().isEmpty()).toList();
+        try {
+            Map<String, String> reasonsByImage = imageServers.isEmpty() ? Map.of() : readPinReasons();
+            imageServers.forEach(
+                    server -> reasons.computeIfAbsent(server.id(), unused -> reasonsByImage.get(server.imageId())));
+        } catch (IOException e) {
+            imageServers.forEach(server -> reasons.put(server.id(), "its image cannot be read"));
+        }
+        return reasons;
+    }
+
+    private synchronized Map<String, String> readPinReasons() throws IOException, InterruptedException {
         if (pinReasons == null) {
             Map<String, String> reasons = new HashMap<>();
             try {
@@ -30,9 +44,8 @@ final class ImageRules {
                     client.listPages(Service.IMAGE, path, "images", "id", page -> page.has("next"))
                             .forEach(image -> addPinReason(image, reasons));
                 }
-            } catch (IOException | BadInputException e) {
-                // Glance is down, or the region has none. Nova itself checks the image of each server that it is to
-                // move.
+            } catch (BadInputException e) {
+                // The catalog has no Glance for this region and interface, so only Nova can check the images.
             }
             pinReasons = reasons;
         }

@@ -118,10 +118,15 @@ class OpenStackDriverTest {
     }
 
     @Test
-    void inventoryIsReadWithoutGlance() throws Exception {
+    void serversWithAnImageArePinnedWhileGlanceFails() throws Exception {
         cloud.failsImageList = true;
+        OpenStackDriver driver = createDriver();
 
-        assertThat(readTable(createDriver(), "vms.csv")).hasSize(1 + 5);
+        assertThat(readTable(driver, "vms.csv"))
+                .filteredOn(row -> row.contains(",true,"))
+                .hasSize(5);
+        cloud.failsImageList = false;
+        assertThat(readTable(driver, "vms.csv")).noneMatch(row -> row.contains(",true,"));
     }
 
     @Test
