@@ -4,7 +4,7 @@
 - **Symptom.** The run ended as `failed` on masters with 48 times the CSV file as their heap. 100,000 VMs in 2.3 MiB allow a driver 54.6 MiB, and it needed over 140.
 - **Cause.** A driver kept each item and each VM as a protobuf object, and copied their arrays into five further structures.
 - **Fix.** It decodes items and VMs one at a time (`DecodedProblem`, `DecodedMigration`), and the structures share the instance's arrays.
-- **Test.** `DriverHeapTest`, which was an expected failure. `SharedProblemTest` and `ItemTypesTest` compare the new code with plain decoding and grouping.
+- **Test.** `DriverHeapTest`, whose trial was an expected failure. `SharedProblemTest` and `ItemTypesTest` compare the new code with plain decoding and grouping.
 - **Cost.** Two accessors of `Instance` return arrays that callers must not modify. The checker inside a driver reads the solver's instance. `verify` still decodes its own.
 
 A class histogram at the first job had 137 MB for those 100,000 VMs. The shares are counted from its object sizes:
@@ -37,3 +37,9 @@ Three alternating runs to the first job, on five cores of a busy machine. The jo
 Whole runs of 600 VMs with a window or a tolerated failure, and of 22,000 with labels and affinity groups, had equal tasks and manifests too.
 
 **Rejected.** Decoding the migration phase on demand. The trial would pass, and the run would fail later.
+
+**Still open.** The merge of a migration pass orders all moves on the driver. On one real master, 250,000 VMs in 6.0 MiB with 130,000 moves were searched to
+optimality with the manual's 289 MiB, and then failed in the first migration round. With 450 MiB they were solved, fetched and verified.
+A replay of recorded task results for 100,000 VMs failed in that merge with 84 MiB and passed with 96, against 47 retained before it.
+It ran out in the decoding of the tasks' plans and prices, then in `HeadroomBalancer`, and last in `MoveSequencer`, which has objects for each moved VM.
+So no single structure stands in the way. The ordering would have to become a task, which changes the rounds. The second test of `DriverHeapTest` shows it.
