@@ -28,7 +28,8 @@ A set of at most 64 hosts and a user's own list remain lists. So the files of sm
 | Stopped VMs on hosts that their label bars | 0 | 54 s | 25 MiB | 28 MiB |
 | Partners of stopped VMs on 8,000 hosts that are off | 1, out of memory | 50 s | 49 MiB | 173 MiB |
 
-The last row has 8,000 host types and 8,000 restrictions, and the problem's record lists the types of each restriction.
+The last row has 8,000 host types and 8,000 restrictions, and the problem's record listed the types of each restriction. Since those are bitmaps too, `run.pb` has 60 MiB and the heap suffices.
+With a deadline of 90 s on a machine that was overloaded, that run ended after 86 s with exit status 5, because the moves were not searched.
 
 ## Costs
 

@@ -7,6 +7,7 @@ import io.roundpack.model.Placement;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.Solution;
 import io.roundpack.search.WorkBudget;
+import java.util.Arrays;
 import java.util.Optional;
 
 /** Searches for a valid assignment on fewer hosts: from a placement of the relaxation, and by emptying hosts of the best assignment. */
@@ -20,6 +21,8 @@ final class RuleSearch {
     private static final double DOMAIN_SHARE = 0.3;
     private static final int EXHAUSTIVE_PERIOD = 4;
     private static final int MAX_EXCHANGE_COUNT = 3;
+    /** With fewer items, one task has the work for attempts at every objective. */
+    private static final int MIN_LARGE_ITEM_COUNT = 1000;
 
     private final RuleModel model;
     private final ActiveHostSelection selection;
@@ -63,6 +66,7 @@ final class RuleSearch {
         if (objective - target > model.instance.getHostSupply().getCost(HostSupply.UNLIMITED_TYPE)) {
             completePlacement(relaxed, budget.createSlice((long) attemptWork));
         }
+        removeAddedHosts(target, attemptWork, budget);
         int step = objective - target;
         for (int attempt = 0; objective > target && !budget.isExhausted(); attempt++) {
             int maxObjective = Math.max(target, objective - step);
@@ -83,6 +87,17 @@ final class RuleSearch {
                 attemptWork *= step == 1 && slice.isExhausted() ? ATTEMPT_GROWTH : 1;
                 step = Math.max(1, maxObjective == target ? step - 1 : step / 2);
             }
+        }
+    }
+
+    /** A plan with an added host cannot be executed, and the attempts for fewer hosts may use up the budget before one succeeds. */
+    private void removeAddedHosts(int target, double attemptWork, WorkBudget budget) {
+        int existingCost = Arrays.stream(model.existingHosts)
+                .map(host -> model.instance.getHostSupply().getCost(model.rules.getType(host)))
+                .sum();
+        if (objective > existingCost && existingCost > target && model.itemCount >= MIN_LARGE_ITEM_COUNT) {
+            emptyHosts(existingCost, budget.createSlice(Math.min((long) attemptWork, budget.getRemaining() / 2)))
+                    .ifPresent(this::offerAssignment);
         }
     }
 
