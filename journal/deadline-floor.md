@@ -90,3 +90,16 @@ Seed 217 still takes 29 s for one output, because it orders 80,000 moves twice. 
 With spread groups and a limit, such short runs deliver little more than the current placement: seed 216 frees 8 of 2,964 hosts.
 
 Three nights of 1,000 VMs with `--max-rounds 1` had the same hosts and moves as before, and work units within 0.2%. Their wall times were 3.7 to 6.8 s before and 4.2 to 6.1 s after, in three alternating runs each.
+
+## 34 further inputs
+
+The seeds 400 to 433 ran with `--min-vms 8000`, the first nine at 7469f6ce and the others at 0dcf3ea4. They had four cores of a machine whose load was two to five times its cores, so the check on idle cores is still owed.
+All 34 were on time and passed `verify`.
+
+| Runs | Result |
+|---|---|
+| 27 | Status 0 |
+| 5 | Status 5 for their moves, with 35,910 to 92,156 VMs |
+| 2 | Status 5 without a search in some cluster: seed 408 with 60,086 VMs and 58 s, and seed 428 with 15,230 VMs and 33 s |
+
+None with status 5 left more than 17% of its time unused. Four of the 34 published a staged result. In seed 408 that was an earlier round, and the other three were not examined.
