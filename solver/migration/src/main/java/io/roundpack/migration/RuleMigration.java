@@ -241,8 +241,10 @@ final class RuleMigration implements MigrationPhase {
         }
         MigrationState merged = completeState(gate, next);
         PlanRecord selected = readPlans(merged).selectPlan();
+        PlanSet previousPlans = readPlans(parsed);
         boolean isStalled = relaxedResults.isEmpty()
-                && !isMuchBetter(selected, readPlans(parsed).selectPlan());
+                && !previousPlans.plans().isEmpty()
+                && !isMuchBetter(selected, previousPlans.selectPlan());
         return new Solution(
                 selected.getMovesCount(),
                 merged.toBuilder()

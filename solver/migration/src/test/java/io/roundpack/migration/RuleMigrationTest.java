@@ -175,6 +175,19 @@ class RuleMigrationTest {
                 .isZero();
     }
 
+    /** All results may be follow-ups of another incumbent. */
+    @Test
+    void firstMergeWithoutAUsableResultHasAPlan() throws Exception {
+        ProblemRecord record = createInstance(10, CAPACITY);
+        Solution incumbent = createIncumbent(record);
+
+        Solution merged = MigrationPhase.fromRecord(record)
+                .mergeResults(new SearchState(incumbent, 0, ByteString.EMPTY), List.of());
+
+        assertThat(checkPlans(record, incumbent, merged.content()).getHostCount())
+                .isPositive();
+    }
+
     private static PlanRecord selectFallbackPlan(ProblemRecord record, Solution incumbent)
             throws InvalidProtocolBufferException {
         ByteString content =

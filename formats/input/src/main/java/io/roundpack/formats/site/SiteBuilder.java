@@ -34,6 +34,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -171,9 +173,16 @@ public record SiteBuilder(
     /** A standalone host cannot gain a second one, so its need for one must not withhold the plans of the other clusters. */
     private void checkRestartHost(InputSource source, Set<String> hostNames, List<Vm> vms) {
         String cluster = String.valueOf(source.cluster());
-        if (source.getToleratedFailureCount() > 0
-                && hostNames.equals(Set.of(cluster))
-                && vms.stream().anyMatch(vm -> !roles.isPinned(vm.row()))) {
+        if (source.getToleratedFailureCount() == 0 || !hostNames.equals(Set.of(cluster))) {
+            return;
+        }
+        Predicate<Vm> isPinned = vm -> vm.pinned() || roles.isPinned(vm.row());
+        Set<String> pinnedGroups = vms.stream()
+                .filter(isPinned)
+                .map(Vm::affinityGroup)
+                .filter(Objects::nonNull)
+                .collect(Collectors.toSet());
+        if (!vms.stream().allMatch(isPinned.or(vm -> pinnedGroups.contains(vm.affinityGroup())))) {
             throw new BadInputException("--tolerate-failures 1 needs a second host, but " + quoteText(cluster)
                     + " is a standalone host. Pin its VMs, or omit it with " + quoteText("--exclude cluster=" + cluster)
                     + ".");

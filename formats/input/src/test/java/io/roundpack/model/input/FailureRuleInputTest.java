@@ -142,6 +142,21 @@ class FailureRuleInputTest {
                 .matches(cluster -> String.valueOf(cluster.error()).contains("\"solo\" is a standalone host"));
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            b,1,solo,true,running,
+            b,1,solo,,pinned,
+            b,1,solo,true,running,pair / c,1,solo,,running,pair
+            """)
+    void standaloneHostWhoseVmsAreExemptIsPlanned(String rows) throws IOException {
+        assertThat(readFleet(
+                        "name,cpu,current_host,pinned,state,affinity_group / a,1,h1,,running, / " + rows,
+                        "name,cluster / h1,x / h2,x / solo,solo",
+                        "",
+                        1))
+                .hasSize(2);
+    }
+
     @Test
     void excludedVmInTheDomainOfADisconnectedPartnerStays() throws IOException {
         Workload workload = fixture.readWorkload(
