@@ -60,3 +60,6 @@ With more tests, the suite took 25.5 minutes again: 10.4 for the system tests, a
   lose their leader on overloaded cores.
 
 The second pass of [tests with real deadlines](tests-under-load.md) adds about a minute.
+
+The only full run so far shared the machine with other work (load average about 115). It passed in 26.2 minutes: 10.7 until the system tests, against
+15.1 before, and 15.6 for those. The gain on an idle machine is not measured.
