@@ -9,6 +9,7 @@
 
 **Still open.** Both forms grow with restrictions times host types, so the limit now falls at about 470 million pairs. And `instance.json` has 273 MB
 for this input, or 97 MiB when compressed. So a master needs 1.7 GiB for it, far more than the manual's 48 times the CSV files. A smaller one refuses it with exit status 2.
+`LabelledInputSizeTest` shows it. The bitmaps that the file has for fixed partners would shrink its `restrictions` too, but to about 10 MiB, not to the 6 that the manual allows. That was not tried.
 
 Without restrictions, the largest spec that we could build has 52.0 MiB: 250,000 VMs with 16 resources, 16 groups each and current hosts, in a file of 60.6 MiB.
 The largest blob of a round with 250,000 VMs was under 2 MB.
