@@ -13,6 +13,8 @@ Models noted these while they tested or fixed the code. None has a test. "Seen" 
 - Separate runs with `--include cluster=x` and `--include cluster=y` may move two members of a spread group into one third rack.
 - A plan that leaves the spares is compared with the bound on moves of the cheapest cost, so a deadline can give it status 5 (seen).
 - With a tolerated failure, 100,000 VMs with their own lists of hosts [free no host](host-lists.md#the-search-freed-no-host) within a minute (seen).
+- With short lists of hosts and a tolerated failure, 11,647 VMs stayed on 4,255 hosts for 100 s, although 1,938 suffice (seen).
+- A small site got one move more than needed in a cluster with stopped VMs, which may exceed a tight `--max-moves` (seen). `--max-gap 0` accepts a bound whose check is owed (seen).
 
 ## Deadlines and overload
 
@@ -24,7 +26,7 @@ Models noted these while they tested or fixed the code. None has a test. "Seen" 
 - For a cluster that is fetched by id, `--max-hosts` answers for that cluster alone, and `resume --max-moves` is refused.
 - A client with 2,000 runs whose machine had lost two thirds of its 8 cores was [late for 118 of them](first-plans.md#on-real-machines), by up to 4.7 s (seen).
 - In an overload, about 4% of the nights end with exit status 5 for their moves. Their later rounds rank as improvements, like those of nights that have exit status 0 (seen).
-- Each cluster's `instance.json` lists all skipped clusters, and each VM with a partner outside the plan stores the names of almost all hosts.
+- Each cluster's `instance.json` lists all skipped clusters. 8,000 stopped partners on as many hosts that are off give 8,000 host types, and one round in 90 s (seen).
 
 ## Apply and the drivers
 
