@@ -19,6 +19,7 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [Time series](time-series.md)
 - [Stopped VMs are items](stopped-vms.md)
 - [A list of allowed hosts for each VM](host-lists.md)
+- [Sets of nearly all hosts](host-bitmaps.md)
 
 ## Moves
 
