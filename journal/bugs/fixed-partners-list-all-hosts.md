@@ -6,7 +6,7 @@ Found by a model that tested large inputs with stopped VMs. Release 0.8.0 did no
 
 96,000 VMs ran on 8,000 hosts, and 8,000 of them had an anti-affinity partner that was stopped on one of 2,000 hosts that were off.
 With the documented heap of 2 GiB, `solve` ran out of memory. With 7 GiB it took 151 s of 60, and `instance.json` had 689 MB.
-[The script](../scripts/many-fixed-partners.txt) shows it.
+[The script](../scripts/many_fixed_partners.sh.txt) shows it.
 
 ## Cause
 
