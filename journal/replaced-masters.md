@@ -52,6 +52,16 @@ A name can also [lead back](bugs/name-leads-back-to-replaced-master.md) to the r
 | A master ignores the ids of its predecessors | Wrong at the second switch, when each is the other's predecessor |
 | **It recovers again whenever a confirmed directory has last reached another one** | Chosen. An outdated record costs one reload. Copies send none, or five masters would not survive a lost master beside an old copy |
 
+The first version sent the record once, in the first probe. That was both [too seldom](bugs/caller-forgets-the-successor.md) and [too early](bugs/outdated-record-stops-a-serving-master.md). Now the caller's refusal gives the safety, and the receiver's recovery only ends that refusal.
+These options were examined by reading:
+
+| Option | Verdict |
+|---|---|
+| The receiver acts on every probe | A replaced master, which nobody reaches, could make a serving one recover |
+| It acts only for a caller with which it works | Two masters that have each missed the other's replacement refuse each other for ever. So it compares the id that last answered |
+| A caller without a log forgets the record | It would then work with a replaced master that has kept its bounds |
+| A caller sends the record only once it has bounds | It may need a fence for them, and the receiver ignores its request. So a log suffices too |
+
 ## Cost
 
 - While one of three masters is excluded and does not answer, an empty master or a single copy no longer starts with the remaining one alone. That takes a restart of the remaining one with `--trust-disk`.

@@ -6,6 +6,7 @@ make `simulated_platform.py` an executable with a `#!` line, and set `ROUNDPACK`
 | Script | Purpose |
 |---|---|
 | `second_majority.py` | Showed that [an empty master joins a replaced one](../bugs/empty-master-adopts-replaced-list.md). `OLD_OPTION=1 NO_PAUSE=1` with `--control` is the second trigger |
+| `forgotten_successor.py` and `outdated_record.py`, with `master_cluster.py` | Showed that [a master forgets a successor](../bugs/caller-forgets-the-successor.md), and that [an outdated record stops a serving master](../bugs/outdated-record-stops-a-serving-master.md) |
 | `hidden_failed_move.py`, with `harness.py` and `simulated_platform.py` | Showed that a kill hides a move that has failed on its target |
 | `queued_cluster.py`, `stopped_night.py`, `begun_journal.py`, with `harness.py` | Showed that [a queued cluster misses its window](../bugs/queued-cluster-misses-its-window.md), that [a stopped `solve` is not resumed](../bugs/nightly-script-does-not-resume-a-stopped-solve.md), which needs a mock of OpenStack, and that [a begun journal is dropped](../bugs/apply-drops-a-journal-of-0.8.0.md) |
 | `replaced_result.py`, `refused_cluster.py`, with `harness.py` | Showed that [`resume` strands an `apply`](../bugs/resume-strands-an-unfinished-apply.md), which needs the same mock, and that [a refused cluster blocks it](../bugs/refused-cluster-blocks-a-begun-night.md) |

@@ -144,7 +144,8 @@ public final class Replica implements Closeable {
             members = new Members(
                     options,
                     list,
-                    new Peer.Context(channelFactory, isListening, clock, identity, this::getTermHistory));
+                    new Peer.Context(
+                            channelFactory, isListening, clock, identity, this::getTermHistory, this::hasLogOrBounds));
         } catch (IOException | RuntimeException e) {
             directory.close();
             throw e;
@@ -449,6 +450,10 @@ public final class Replica implements Closeable {
 
     private TermHistory getTermHistory() {
         return supervisor.findNode().map(RaftNode::getTermHistory).orElseGet(TermHistory::new);
+    }
+
+    private boolean hasLogOrBounds() {
+        return supervisor.hasLogOrBounds();
     }
 
     private Duration announceLeadership(LeadershipListener listener) {

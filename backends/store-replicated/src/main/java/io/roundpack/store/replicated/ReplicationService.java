@@ -96,8 +96,8 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
             boolean contradictsCaller =
                     node.isPresent() && node.get().getTermHistory().contradictsRecords(request.getRecentTermsList());
             members.observePeerList(request.getMemberList(), contradictsCaller);
-            if (node.isPresent() && !contradictsCaller) {
-                revokeReplacedBounds(node.get(), request.getCaller());
+            if (!contradictsCaller) {
+                revokeReplacedBounds(request.getCaller());
             }
             MemberView view = members.get();
             ProbeReply.Builder reply = ProbeReply.newBuilder()
@@ -107,6 +107,7 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
                     .addAllMemberAddresses(MemberAddresses.listAddresses(view, identity.getBinding()))
                     .setClusterId(identity.getClusterId())
                     .setOrigin(identity.getOrigin())
+                    .setHasBounds(supervisor.hasBounds(view.generation()))
                     .setHoldsPacks(store.holdsPacks())
                     .setDiskProblem(directory.findSpaceProblem().orElse(""));
             view.peers().stream()
@@ -241,21 +242,30 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
 
     /**
      * Another process at this master's address may have acknowledged entries and cast votes as this member. The caller works
-     * with this process once it has the reply, so from then on the log must count as an old disk.
+     * with this process only after a reply without bounds, so that the log counts as an old disk. Until then it repeats the id.
      */
-    private void revokeReplacedBounds(RaftNode node, ProbeRequest.Caller caller) {
+    private void revokeReplacedBounds(ProbeRequest.Caller caller) {
+        MemberView view = members.get();
         if (namesOtherReceiver(caller.getMemberAddressesList())
-                && caller.getReceiverIndex() == node.getMasterIndex()
+                && caller.getReceiverIndex() == view.ownIndex()
                 && !identity.namesOtherCluster(caller.getClusterId())
-                && findSenderConflict(caller.getIndex(), caller.getMemberAddressesList())
+                && MemberAddresses.findConflict(members.listMemberAddresses(), caller.getMemberAddressesList())
                         .isEmpty()
-                && node.getGuard().findTermBound().isPresent()) {
+                // A caller that this master's own probes do not reach is no witness, and may be a replaced master.
+                && view.findPeer(caller.getIndex())
+                        .filter(peer -> peer.isAnsweringWithDirectory(
+                                MemberAddresses.listDirectoryIds(caller.getMemberAddressesList(), caller.getIndex())))
+                        .isPresent()
+                && supervisor.hasBounds(view.generation())) {
             LOGGER.warn(
                     "Recovering again, since {} has last reached another data directory at {}",
                     RaftSettings.getPeerId(caller.getIndex()),
                     options.address());
-            members.restartRecovery(node.getGeneration());
-            var unused = node.getGuard().revokeBounds();
+            members.restartRecovery(view.generation());
+            var unused = supervisor
+                    .findNode()
+                    .filter(node -> node.getGeneration() == view.generation())
+                    .flatMap(node -> node.getGuard().revokeBounds());
         }
     }
 

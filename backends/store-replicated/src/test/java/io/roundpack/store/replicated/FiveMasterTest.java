@@ -60,6 +60,56 @@ class FiveMasterTest extends ReplicaFixture {
         assertNoCommitIsLost();
     }
 
+    /** The returning master has recorded the earlier directory of a serving one, which cannot reach three intact witnesses. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void masterWithAnOutdatedRecordStopsNoServingOne(boolean hasDamagedLog) throws IOException {
+        startFiveMasters();
+        int returningIndex = followers.get(0);
+        int replacedIndex = followers.get(1);
+        replaceDiskDuringAbsence(returningIndex, replacedIndex);
+        if (hasDamagedLog) {
+            Damage.FLIPPED_BYTE.applyTo(listFiles(returningIndex, LOG_SEGMENTS));
+        } else {
+            IntStream.range(0, MASTER_COUNT).forEach(index -> cluster.cutCalls(index, returningIndex));
+        }
+
+        cluster.startMaster(returningIndex, StartMode.JOIN);
+
+        if (!hasDamagedLog) {
+            assertNeverLeader(returningIndex);
+            commitRounds(1);
+            cluster.healNetwork();
+        }
+        waitForCatchUp(returningIndex);
+        waitForCatchUp(replacedIndex);
+        commitRounds(1);
+        assertNoCommitIsLost();
+    }
+
+    /** A known issue: the serving master has dropped its bounds, and loses its third witness. */
+    @Test
+    void masterWithAnOutdatedRecordThatStopsAgainStopsNoServingOne() throws IOException {
+        startFiveMasters();
+        int returningIndex = followers.get(0);
+        int replacedIndex = followers.get(1);
+        replaceDiskDuringAbsence(returningIndex, replacedIndex);
+        Damage.FLIPPED_BYTE.applyTo(listFiles(returningIndex, LOG_SEGMENTS));
+        cluster.dropEntries(returningIndex, entry -> true);
+        cluster.failCalls(returningIndex, ReplicationGrpc.getInstallSnapshotMethod());
+        cluster.startMaster(returningIndex, StartMode.JOIN);
+        waitForProblem(replacedIndex, "Waiting for the other masters");
+
+        cluster.stopMaster(returningIndex);
+
+        // The expected failure. After a fix, commit a round here, and remove the row of README.md.
+        assertNeverLeader(leader, replacedIndex, followers.get(3));
+        cluster.startMaster(followers.get(2), StartMode.JOIN);
+        cluster.healNetwork();
+        cluster.startMaster(returningIndex, StartMode.JOIN);
+        assertNoCommitIsLost();
+    }
+
     @Test
     void packOnTwoMastersIsNotCommitted() throws Exception {
         startFiveMasters();
@@ -304,6 +354,20 @@ class FiveMasterTest extends ReplicaFixture {
         int expectedCount =
                 cluster.countCalls(ReplicationGrpc.getProbeMethod()) + roundCount * MASTER_COUNT * (MASTER_COUNT - 1);
         ReplicaCluster.waitUntil(() -> cluster.countCalls(ReplicationGrpc.getProbeMethod()) >= expectedCount);
+    }
+
+    /** Leaves {@code returningIndex} and one more master stopped. */
+    private void replaceDiskDuringAbsence(int returningIndex, int replacedIndex) throws IOException {
+        waitForConfirmedDirectory(returningIndex);
+        ReplicaCluster.waitUntil(() -> MemberBinding.readMember(cluster.getDirectory(returningIndex))
+                .orElseThrow()
+                .containsDirectoryByIndex(replacedIndex));
+        cluster.stopMaster(returningIndex);
+        stopWithDisk(replacedIndex, Disk.EMPTY);
+        cluster.startMaster(replacedIndex, StartMode.JOIN);
+        waitForCatchUp(replacedIndex);
+        cluster.stopMaster(followers.get(2));
+        commitRounds(1);
     }
 
     private void waitForCatchUp(int index) {

@@ -59,6 +59,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -112,6 +113,7 @@ public final class Peer implements AutoCloseable {
     private final ClusterClock clock;
     private final ClusterIdentity identity;
     private final Supplier<TermHistory> ownHistory;
+    private final BooleanSupplier hasLogOrBounds;
     /** A failed probe cancels these, so that nobody waits for a silent peer until the long pack timeout. */
     private final Set<Future<?>> pendingTransfers = ConcurrentHashMap.newKeySet();
 
@@ -123,7 +125,11 @@ public final class Peer implements AutoCloseable {
     private volatile @Nullable Probe lastProbe;
     private volatile String reportedAddress;
     private volatile String directoryId;
+    /** Differs from {@code directoryId} while another process answers, and has not dropped its bounds. */
+    private volatile String answeredDirectoryId;
+
     private volatile String probeError = "";
+    private volatile boolean isAnswering;
     private volatile boolean absent;
     private volatile boolean hasAddressConflict;
     /** A silent peer is noticed after the short timeout, and one that is only slow stays a member. */
@@ -141,16 +147,19 @@ public final class Peer implements AutoCloseable {
      * What all connections of one master share.
      *
      * @param channelFactory opens a new channel to the address of a member
+     * @param hasLogOrBounds whether this master can vote or be an intact witness
      */
     public record Context(
             Function<HostAndPort, ManagedChannel> channelFactory,
             Predicate<HostAndPort> isListening,
             ClusterClock clock,
             ClusterIdentity identity,
-            Supplier<TermHistory> ownHistory) {}
+            Supplier<TermHistory> ownHistory,
+            BooleanSupplier hasLogOrBounds) {}
 
     Peer(Context context, Members members, int masterIndex, HostAndPort address) {
         ownHistory = context.ownHistory();
+        hasLogOrBounds = context.hasLogOrBounds();
         clock = context.clock();
         identity = context.identity();
         isListening = context.isListening();
@@ -159,6 +168,7 @@ public final class Peer implements AutoCloseable {
         this.address = address;
         reportedAddress = identity.getBinding().resolveAlias(address);
         directoryId = identity.getBinding().getDirectoryId(masterIndex);
+        answeredDirectoryId = directoryId;
         controlChannel = context.channelFactory().apply(address);
         packChannel = context.channelFactory().apply(address);
         uploads = new Batcher<>(
@@ -197,9 +207,14 @@ public final class Peer implements AutoCloseable {
         return reportedAddress;
     }
 
-    /** Returns the id of the directory in the peer's last reply; empty if that is unknown. */
+    /** Returns the id of the directory with which this master exchanges Raft requests; empty if that is unknown. */
     String getDirectoryId() {
         return directoryId;
+    }
+
+    /** Returns whether the last probe has reached one of {@code directoryIds}, even if its reply is void. */
+    public boolean isAnsweringWithDirectory(List<String> directoryIds) {
+        return isAnswering && directoryIds.contains(answeredDirectoryId);
     }
 
     /** Has no effect after the first call. */
@@ -293,6 +308,7 @@ public final class Peer implements AutoCloseable {
             }
         } catch (StatusRuntimeException e) {
             hasAddressConflict = e.getStatus().getCode() == ADDRESS_CONFLICT_STATUS.getCode();
+            isAnswering = hasAddressConflict;
             lastProbe = null;
             probeError = describeError(e);
             boolean silent = e.getStatus().getCode() == Status.Code.DEADLINE_EXCEEDED;
@@ -463,7 +479,8 @@ public final class Peer implements AutoCloseable {
         ProbeRequest.Builder request =
                 ProbeRequest.newBuilder().addAllRecentTerms(ownHistory.get().listRecentRecords());
         members.findChangedList().ifPresent(request::setMemberList);
-        if (!identity.getBinding().isUnconfirmed()) {
+        // The receiver may recover again, for which it needs this master as a voter or a witness.
+        if (!identity.getBinding().isUnconfirmed() && hasLogOrBounds.getAsBoolean()) {
             request.getCallerBuilder()
                     .setIndex(members.get().ownIndex())
                     .setReceiverIndex(masterIndex)
@@ -491,11 +508,16 @@ public final class Peer implements AutoCloseable {
             reportedAddress = reply.getAddress();
         }
         String reportedId = reply.getDirectoryIdsList().stream().findFirst().orElse("");
-        if (!directoryId.isEmpty() && !reportedId.equals(directoryId)) {
+        if (!answeredDirectoryId.isEmpty() && !reportedId.equals(answeredDirectoryId)) {
             // The connection for packs may still lead to the earlier process.
             packChannel.enterIdle();
         }
-        directoryId = reportedId;
+        answeredDirectoryId = reportedId;
+        isAnswering = true;
+        boolean mayBeReplaced = mayBeReplacedMaster(reply);
+        if (!mayBeReplaced) {
+            directoryId = reportedId;
+        }
         Optional<String> conflict =
                 MemberAddresses.findConflict(members.listMemberAddresses(), reply.getMemberAddressesList());
         if (conflict.isEmpty()
@@ -505,6 +527,10 @@ public final class Peer implements AutoCloseable {
                         identity.getBinding().listDirectoryIds())) {
             conflict = Optional.of("it has last reached another data directory at the address of this master. If that"
                     + " lasts, check how it resolves the address, and stop the other master there");
+        }
+        if (conflict.isEmpty() && mayBeReplaced && hasLogOrBounds.getAsBoolean()) {
+            conflict = Optional.of(
+                    "another data directory has answered at its address before, and it has not recovered since");
         }
         if (conflict.isPresent()) {
             compared = false;
@@ -516,6 +542,20 @@ public final class Peer implements AutoCloseable {
                     .asRuntimeException();
         }
         return reply;
+    }
+
+    /**
+     * Returns whether the sender of {@code reply} has bounds that may not cover what {@code directoryId} has done as this member.
+     * The records of an unconfirmed directory may be old, and a master with another history takes no part anyway.
+     */
+    private boolean mayBeReplacedMaster(ProbeReply reply) {
+        String knownId = directoryId;
+        return reply.getHasBounds()
+                && !knownId.isEmpty()
+                && !reply.getDirectoryIdsList().contains(knownId)
+                && !identity.getBinding().isUnconfirmed()
+                && !identity.namesOtherCluster(reply.getClusterId())
+                && !reply.getContradictsCaller();
     }
 
     /** Each master compares the other's recent terms with all of its own, so either may be the only one to see a conflict. */

@@ -63,6 +63,9 @@ public final class RaftSupervisor implements Closeable {
     /** That of the view for which {@code node} and {@code knownBounds} are valid. */
     private long generation;
 
+    /** The last generation in which a node with bounds was closed. */
+    private volatile long boundsGeneration = -1;
+
     private boolean closed;
     private boolean hasOpenedLog;
     /** The bounds that need no probe: those of an earlier node, or the first log if the operator trusts it. */
@@ -98,6 +101,23 @@ public final class RaftSupervisor implements Closeable {
     /** Returns whether the operator vouches for {@code log}. That ends with its next entry, since the process may be replaced later. */
     public boolean isTrusted(LogState log) {
         return trustedEntry.equals(Optional.of(RecoveryGuard.getLastEntry(log)));
+    }
+
+    /** Returns whether this master has taken bounds in {@code viewGeneration}. They outlast a reload of the log. */
+    public boolean hasBounds(long viewGeneration) {
+        return findNode()
+                        .filter(current -> current.getGeneration() == viewGeneration
+                                && current.getGuard().findTermBound().isPresent())
+                        .isPresent()
+                || boundsGeneration == viewGeneration;
+    }
+
+    /** Returns false while this master can neither vote nor be an intact witness. */
+    public boolean hasLogOrBounds() {
+        return hasBounds(members.get().generation())
+                || findNode()
+                        .filter(current -> current.getLastEntry().getIndex() >= 0)
+                        .isPresent();
     }
 
     /** Returns why {@link #findNode} is empty. */
@@ -205,6 +225,7 @@ public final class RaftSupervisor implements Closeable {
         failure = LOADING;
         closeNode(current);
         // A trusted log of another cluster bounds nothing in this one.
+        boundsGeneration = -1;
         knownBounds = Optional.empty();
         replaceLog("The log in " + directory + " has neither an id nor a run in common with the other masters");
         return true;
@@ -302,6 +323,9 @@ public final class RaftSupervisor implements Closeable {
     }
 
     private void closeNode(RaftNode current) throws IOException {
+        if (current.getGuard().findTermBound().isPresent()) {
+            boundsGeneration = current.getGeneration();
+        }
         node = null;
         current.getGuard().revokeBounds().ifPresent(bounds -> knownBounds = Optional.of(bounds));
         try (current) {

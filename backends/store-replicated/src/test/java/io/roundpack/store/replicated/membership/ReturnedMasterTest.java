@@ -205,8 +205,9 @@ class ReturnedMasterTest extends ReplicaFixture {
     }
 
     /** Only the leader and the successor have the last commit. The replaced master has noticed nothing. */
-    @Test
-    void runningMasterWhoseNameLeadsBackToItCountsAsAnOldDisk() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"unchanged", "copy", "empty"})
+    void runningMasterWhoseNameLeadsBackToItCountsAsAnOldDisk(String laggingDisk) throws IOException {
         startClusterWithSpares(3);
         int replacedIndex = (cluster.waitForLeader() + 1) % 3;
         List<Integer> otherIndexes = List.of((replacedIndex + 1) % 3, (replacedIndex + 2) % 3);
@@ -221,6 +222,19 @@ class ReturnedMasterTest extends ReplicaFixture {
                 .allMatch(index -> cluster.getStatus(index).problem().isEmpty()));
         int laggingIndex = otherIndexes.get(cluster.waitForLeader() == otherIndexes.get(0) ? 1 : 0);
         int currentIndex = 3 - replacedIndex - laggingIndex;
+        if (!laggingDisk.equals("unchanged")) {
+            waitForConfirmedDirectory(3);
+            cluster.stopMaster(laggingIndex);
+            copyDirectory(cluster.getDirectory(laggingIndex), root.resolve("backup"));
+            deleteDirectory(cluster.getDirectory(laggingIndex));
+            if (laggingDisk.equals("copy")) {
+                copyDirectory(root.resolve("backup"), cluster.getDirectory(laggingIndex));
+            }
+            cluster.startMaster(laggingIndex, StartMode.JOIN);
+            cluster.waitForStatuses(() -> Stream.of(3, laggingIndex, currentIndex)
+                    .allMatch(index -> cluster.getStatus(index).problem().isEmpty()));
+            waitForConfirmedDirectory(laggingIndex);
+        }
         cluster.dropEntries(laggingIndex, entry -> true);
         commitRounds(1);
         cluster.isolateMaster(currentIndex);
@@ -228,6 +242,8 @@ class ReturnedMasterTest extends ReplicaFixture {
         cluster.dropEntries(laggingIndex, entry -> false);
 
         cluster.resolveAddress(laggingIndex, replacedIndex, replacedIndex);
+        // The lagging master probes first, while the replaced one still has the id of its earlier directory.
+        assertNeverLeader(replacedIndex);
         cluster.connectMasters(laggingIndex, replacedIndex);
 
         cluster.waitForStatuses(() -> cluster.getStatus(replacedIndex).role() != Role.FOLLOWER
