@@ -71,6 +71,7 @@ public final class ResultAudit {
         RunSpec spec = run.records().readMessage(output.manifest().getSpec(), RunSpec.parser());
         checkCondition(
                 definition.getSpec().toBuilder()
+                        .setManifestFormat(spec.getManifestFormat())
                         .setCodeVersion(spec.getCodeVersion())
                         .build()
                         .equals(spec),

@@ -107,7 +107,8 @@ public final class RoundLoop implements Closeable {
         this.log = CommitLog.openLog(
                 store,
                 store.countCommits() == 0 ? specBlob : readStoredSpec(store, options),
-                function.getCodeVersion());
+                function.getCodeVersion(),
+                options.manifestFormat());
         this.jobChecker = new JobChecker(environment.runId(), log.getEpoch());
         this.executor =
                 new RoundExecutor(environment, options.slotCount(), spec, clock, log, writer, jobChecker, cancellation);
@@ -150,8 +151,12 @@ public final class RoundLoop implements Closeable {
     private static Blob readStoredSpec(RunStore store, RunOptions options) throws IOException {
         ByteString content =
                 Blobs.readContent(store, new CommittedRun(store).readManifest(0).getSpec());
+        // A driver of an earlier release drops the format from the spec.
+        RunSpec stored = RunSpec.parseFrom(content).toBuilder()
+                .setManifestFormat(options.manifestFormat())
+                .build();
         checkArgument(
-                RunOptions.fromSpec(RunSpec.parseFrom(content)).equals(options),
+                RunOptions.fromSpec(stored).equals(options),
                 "The store holds a run with a different problem or different options.");
         return Blob.of(content);
     }

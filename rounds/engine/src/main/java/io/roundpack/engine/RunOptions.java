@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.roundpack.engine.plan.PlanningOptions;
+import io.roundpack.engine.state.CommitLog;
 import io.roundpack.records.ledger.RunSpec;
 import io.roundpack.search.SearchProblem;
 
@@ -13,10 +14,16 @@ import io.roundpack.search.SearchProblem;
  *
  * @param problem the definition from which the driver and the workers build the {@link SearchProblem}
  * @param slotCount the parallelism that rounds are planned for; it may exceed the number of workers
+ * @param manifestFormat as in {@link RunSpec#getManifestFormat}
  */
-public record RunOptions(ByteString problem, long seed, int slotCount, PlanningOptions planning) {
+public record RunOptions(ByteString problem, long seed, int slotCount, PlanningOptions planning, int manifestFormat) {
     public RunOptions {
         checkArgument(slotCount >= 1, "slotCount (%s) must be positive.", slotCount);
+    }
+
+    /** Creates the options of a new run. */
+    public RunOptions(ByteString problem, long seed, int slotCount, PlanningOptions planning) {
+        this(problem, seed, slotCount, planning, CommitLog.FORMAT_VERSION);
     }
 
     public RunSpec toSpec(String codeVersion) {
@@ -26,6 +33,7 @@ public record RunOptions(ByteString problem, long seed, int slotCount, PlanningO
                 .setSeed(seed)
                 .setSlotCount(slotCount)
                 .setPlanningOptions(planning.toByteString())
+                .setManifestFormat(manifestFormat)
                 .build();
     }
 
@@ -34,6 +42,7 @@ public record RunOptions(ByteString problem, long seed, int slotCount, PlanningO
                 spec.getProblem(),
                 spec.getSeed(),
                 spec.getSlotCount(),
-                PlanningOptions.parseFrom(spec.getPlanningOptions()));
+                PlanningOptions.parseFrom(spec.getPlanningOptions()),
+                spec.getManifestFormat());
     }
 }

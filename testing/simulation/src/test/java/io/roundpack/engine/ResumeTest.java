@@ -117,6 +117,21 @@ class ResumeTest {
                         TestRun.createMixed(TREE).runUntilOptimal().lastRound().incumbentObjective());
     }
 
+    /** Its client may still be attached. */
+    @Test
+    void aRunThatAnEarlierReleaseHasSubmittedKeepsTheFormatOfThat() throws Exception {
+        TestRun run = TestRun.createMixed(TREE);
+        RunOptions options = RunOptions.fromSpec(
+                run.options.toSpec("earlier").toBuilder().clearManifestFormat().build());
+
+        var unused = run.createDriver(InProcessBackend.Faults.NONE)
+                .startRun(options, RunLimits.NONE.withMaxRound(0), report -> {});
+        run.runUntilRound(1);
+
+        assertThat(run.committed.readManifest(0).getFormatVersion()).isEqualTo(3);
+        assertThat(run.committed.readManifest(1).getFormatVersion()).isEqualTo(3);
+    }
+
     /** Release 0.8.0 accepts the formats up to 3. */
     @Test
     void aNewRunHasAFormatThatEarlierReleasesRefuse() throws Exception {

@@ -41,7 +41,10 @@ import org.jspecify.annotations.Nullable;
 /** Appends the rounds of one driver epoch to a store, and reads the last one back. */
 public final class CommitLog {
     /** That of a new run. It rises with each field that an earlier release would ignore, so that the release refuses the run. */
-    private static final int FORMAT_VERSION = 4;
+    public static final int FORMAT_VERSION = 4;
+
+    /** That of a run whose spec names none. */
+    private static final int DEFAULT_FORMAT_VERSION = 3;
 
     private static final int FIRST_FORMAT_VERSION = 1;
     /** Adds {@code code_version}. Release 0.1.0 refuses it, so it cannot misread a later build's hints and trees. */
@@ -51,6 +54,7 @@ public final class CommitLog {
     private final long epoch;
     private final Blob spec;
     private final String codeVersion;
+    private final int initialFormat;
 
     /** The default instance until round 0 is committed. */
     private Manifest lastManifest = Manifest.getDefaultInstance();
@@ -65,11 +69,12 @@ public final class CommitLog {
         void write() throws IOException;
     }
 
-    private CommitLog(RunStore store, Blob spec, String codeVersion) throws IOException {
+    private CommitLog(RunStore store, Blob spec, String codeVersion, int initialFormat) throws IOException {
         this.store = store;
         this.epoch = store.acquireEpoch();
         this.spec = spec;
         this.codeVersion = codeVersion;
+        this.initialFormat = initialFormat;
     }
 
     /**
@@ -77,9 +82,15 @@ public final class CommitLog {
      *
      * @param spec the stored spec, if the store holds a round
      * @param codeVersion the driver's own, which may differ from that of {@code spec}
+     * @param manifestFormat as in {@link RunSpec#getManifestFormat}, if the store holds no round
      */
-    public static CommitLog openLog(RunStore store, Blob spec, String codeVersion) throws IOException {
-        CommitLog log = new CommitLog(store, spec, codeVersion);
+    public static CommitLog openLog(RunStore store, Blob spec, String codeVersion, int manifestFormat)
+            throws IOException {
+        if (manifestFormat > FORMAT_VERSION) {
+            throw new IOException(
+                    "The run has format version " + manifestFormat + ", expected at most " + FORMAT_VERSION + ".");
+        }
+        CommitLog log = new CommitLog(store, spec, codeVersion, Math.max(DEFAULT_FORMAT_VERSION, manifestFormat));
         int commitCount = store.countCommits();
         if (commitCount > 0) {
             BlobId manifestId = store.readCommit(commitCount - 1).manifestId();
@@ -222,7 +233,7 @@ public final class CommitLog {
             boundNodeCount += task.getBoundNodeCount();
         }
         return Manifest.newBuilder()
-                .setFormatVersion(isEmpty() ? FORMAT_VERSION : lastManifest.getFormatVersion())
+                .setFormatVersion(isEmpty() ? initialFormat : lastManifest.getFormatVersion())
                 .setRound(state.round())
                 .setParentSha256(lastManifestId == null ? ByteString.EMPTY : lastManifestId.bytes())
                 .setSpec(addBlob.apply(spec))
