@@ -98,6 +98,10 @@ record LocalRun(Workload workload, Path directory) {
         return new RunOutput(directory).readResult();
     }
 
+    JsonNode readPossiblyRefutedResult() throws IOException {
+        return new RunOutput(directory).readPossiblyRefutedResult();
+    }
+
     String readReport() throws IOException {
         return Files.readString(directory.resolve("report.html"));
     }

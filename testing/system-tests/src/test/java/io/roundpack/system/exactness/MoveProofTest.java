@@ -80,7 +80,7 @@ class MoveProofTest {
 
     private static List<String> readFields(LocalRun run) throws IOException {
         return Stream.of("moved_vms", "migrations_lower_bound", "migrations_proof_check", "proof_check")
-                .map(run.readResult()::get)
+                .map(run.readPossiblyRefutedResult()::get)
                 .map(node -> node.asText())
                 .toList();
     }

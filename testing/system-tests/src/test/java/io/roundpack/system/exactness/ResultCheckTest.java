@@ -188,7 +188,7 @@ class ResultCheckTest {
 
         assertThat(result.stop().reason()).isEqualTo(StopReason.REFUTED_BOUND);
         assertThat(result.getOutcome()).isEqualTo(Outcome.EXECUTABLE);
-        JsonNode json = run.readResult();
+        JsonNode json = run.readPossiblyRefutedResult();
         assertThat(Stream.of("status", "hosts", "lower_bound", "proof_check")
                         .map(name -> json.get(name).asText()))
                 .containsExactly("feasible", "3", "2", "failed");
