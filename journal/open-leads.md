@@ -42,11 +42,12 @@ Models noted these while they tested or fixed the code. None has a test. "Seen" 
 - OpenStack: an inherited migration is never aborted, `Retry-After` is ignored, and the metadata of a boot volume or a deleted image pins nothing. A host above its capacity could be relieved since Placement 14.
 - OpenStack: recording a power-off blocks for 60 s (seen).
 - libvirt: SIGKILL directly after a migration loses the autostart flag, and a network that is inactive on both hosts may block a stopped domain.
+- With a Glance that never answers, `apply` had not ended after 500 s (seen). `--dry-run` waited 296 s for an unconfirmed `disable` (seen).
 
 ## The cluster
 
 - A worker's failed reload of credentials is only logged.
-- A run without its round 0 has no format yet, so a leader of 0.8.0 would start it without the newer rules. After a change in the DNS, a pack's upload may reach the other process.
+- A leader of 0.8.0 ignores the format in a spec, so it would start a later release's queued run without the newer rules. After a change in the DNS, a pack's upload may reach the other process.
 - A run waits behind the trial processes of large ones after a failover.
 - In a damaged backup of 0.8.0, a flipped bit in a run's id, team, labels or limits cannot be detected.
 - Untrusted handshakes are audited without a limit on their rate, and a partial write cuts one audit entry.
@@ -56,6 +57,8 @@ Models noted these while they tested or fixed the code. None has a test. "Seen" 
 - `list` of 16,000 runs takes about 4 s (seen), since the leader opens each run's packs.
 - A client that only the leader refuses waits until its deadline.
 - After a return to 0.7.0, one run of 0.8.0 makes `list` fail for all runs (seen).
+- Two slow uploads may time out small submissions. A truncated backup that a client of 0.8.0 wrote loses its revocations, with a warning (seen).
+- Under writes, a returning master with an outdated record may refuse its vote if only the reloading leader has the last entry.
 
 ## Not tested
 
