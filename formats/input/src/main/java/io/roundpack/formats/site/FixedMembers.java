@@ -2,9 +2,11 @@ package io.roundpack.formats.site;
 
 import static io.roundpack.formats.table.LabelChecker.computeWordKey;
 import static io.roundpack.model.BadInputException.quoteText;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
@@ -74,8 +76,9 @@ final class FixedMembers {
                 restrictedVms.add(vm.withPin());
                 continue;
             }
-            Map<String, UnplannedVm> partnersByDomain =
-                    membersByGroupKey.isEmpty() || isExcluded.test(vm) ? Map.of() : findSpreadPartners(vm);
+            Map<String, UnplannedVm> partnersByDomain = membersByGroupKey.isEmpty() || isExcluded.test(vm)
+                    ? Map.of()
+                    : findSpreadPartners(vm.spreadGroups(), unused -> true);
             if (partnersByDomain.isEmpty()) {
                 restrictedVms.add(vm);
                 continue;
@@ -91,11 +94,45 @@ final class FixedMembers {
         return restrictedVms;
     }
 
+    /**
+     * Returns the unplanned {@code rows} of one cluster, of which the stopped ones lose the {@code hosts} in the failure domains of their
+     * fixed partners outside the cluster. The workload does not contain those partners. A row without another host keeps its own.
+     */
+    List<UnplannedVm> restrictStoppedPartners(List<UnplannedVm> rows, List<Host> hosts) {
+        if (membersByGroupKey.isEmpty()) {
+            return rows;
+        }
+        HostNames hostNames = HostNames.numberHosts(hosts);
+        Set<String> allHosts = hostNames.createSet(hostNames.findIndexes(hosts, unused -> true));
+        Set<String> rowHosts = rows.stream().map(UnplannedVm::host).collect(toSet());
+        ListMultimap<String, Host> hostsByDomain = Multimaps.index(hosts, host -> computeWordKey(host.failureDomain()));
+        List<UnplannedVm> restrictedRows = new ArrayList<>();
+        for (UnplannedVm row : rows) {
+            Set<String> closedDomains = findSpreadPartners(
+                            row.spreadGroups(), other -> !rowHosts.contains(other.host()))
+                    .keySet();
+            if (row.kind() != UnplannedVm.Kind.STOPPED || row.pinned() || closedDomains.isEmpty()) {
+                restrictedRows.add(row);
+                continue;
+            }
+            Set<String> openHosts = listOpenHosts(hostNames, hostsByDomain, closedDomains);
+            Set<String> remainingHosts =
+                    row.allowedHosts().isEmpty() ? openHosts : Sets.intersection(row.allowedHosts(), openHosts);
+            restrictedRows.add(
+                    !hosts.isEmpty() && openHosts.containsAll(allHosts)
+                            ? row
+                            : row.withHostRules(
+                                    row.requiredLabels(),
+                                    remainingHosts.isEmpty() ? Set.of(row.host()) : remainingHosts));
+        }
+        return restrictedRows;
+    }
+
     /** Returns one fixed partner for the key of each failure domain that has any. An unknown domain has the empty key. */
-    private Map<String, UnplannedVm> findSpreadPartners(Vm vm) {
+    private Map<String, UnplannedVm> findSpreadPartners(Set<String> groups, Predicate<UnplannedVm> isIncluded) {
         Map<String, UnplannedVm> partners = new LinkedHashMap<>();
-        for (String group : vm.spreadGroups()) {
-            for (UnplannedVm other : membersByGroupKey.get(computeWordKey(group))) {
+        for (String group : groups) {
+            for (UnplannedVm other : Iterables.filter(membersByGroupKey.get(computeWordKey(group)), isIncluded::test)) {
                 partners.putIfAbsent(computeWordKey(outsideVms.getFailureDomain(other.host())), other);
             }
         }

@@ -79,7 +79,8 @@ final class HostClusterBuilder {
         if (!isObservation) {
             checkDemands(hosts, sizes);
         }
-        return new Workload(source, resources, vms, inventory, unplannedVms);
+        return new Workload(
+                source, resources, vms, inventory, fixedMembers.restrictStoppedPartners(unplannedVms, inventory));
     }
 
     private boolean hasStoppedDemand(int dimension) {

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.roundpack.system.harness.ExpectedFailure;
 import io.roundpack.system.harness.RunOutput;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -47,6 +48,46 @@ class StoppedVmRunTest extends CommandTestBase {
 
         assertThat(result.get("status").asText()).isEqualTo("optimal");
         assertThat(readFile("hosts.csv")).contains("h1,power_off", "h2,keep");
+    }
+
+    /** Host a must stay on and has room for all VMs of b, but shares its failure domain with x. */
+    private void solveWithFilteredPartner(
+            String partnerState, String standbyState, String partnerCluster, String filter) throws IOException {
+        solveTables(
+                0,
+                "name,cpu,current_host,state,spread_group,cluster/primary,2,x," + partnerState + ",db," + partnerCluster
+                        + "/standby,2,b," + standbyState + ",db,east/web,4,a,running,,east/mail,4,b,running,,east",
+                "name,cpu,failure_domain,keep_on,cluster/x,16,r1,," + partnerCluster
+                        + "/a,16,r1,true,east/b,16,r2,,east",
+                filter);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"east, --exclude=current_host=x", "west, --exclude=cluster=west", "west, --include=cluster=east"})
+    void stoppedVmAvoidsTheDomainOfAFilteredPartner(String partnerCluster, String filter) throws IOException {
+        solveWithFilteredPartner("running", "stopped", partnerCluster, filter);
+
+        assertThat(readFile("unplanned.csv")).contains("standby,stopped,b,stay");
+    }
+
+    @Test
+    @ExpectedFailure("the moves")
+    void runningVmAvoidsTheDomainOfAFilteredStoppedPartner() throws IOException {
+        solveWithFilteredPartner("stopped", "running", "east", "--exclude=current_host=x");
+
+        assertThat(readFile("migrations.csv")).as("the moves").doesNotContain("standby,b,a");
+    }
+
+    @Test
+    @ExpectedFailure("the relocations")
+    void stoppedVmLeavesTheDomainOfAPartnerOutsideThePlan() throws IOException {
+        solveTables(
+                0,
+                "name,cpu,current_host,state,spread_group/primary,2,x,running,db/standby,2,a,stopped,db"
+                        + "/web,10,a,running,/mail,10,b,running,",
+                "name,cpu,state,failure_domain/x,16,disconnected,r1/a,16,on,r1/b,16,on,r2");
+
+        assertThat(readFile("unplanned.csv")).as("the relocations").contains("standby,stopped,a,relocate,b");
     }
 
     @Test
