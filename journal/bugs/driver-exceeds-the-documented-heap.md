@@ -43,3 +43,6 @@ optimality with the manual's 289 MiB, and then failed in the first migration rou
 A replay of recorded task results for 100,000 VMs failed in that merge with 84 MiB and passed with 96, against 47 retained before it.
 It ran out in the decoding of the tasks' plans and prices, then in `HeadroomBalancer`, and last in `MoveSequencer`, which has objects for each moved VM.
 So no single structure stands in the way. The ordering would have to become a task, which changes the rounds. The second test of `DriverHeapTest` shows it.
+
+The test first ran its trial on the tests' class path of 116 entries, and failed in the full suite, where the installation's jars precede those: their indexes took the margin. It now uses
+the installation's jars alone, with the same limit of 54.6 MiB. The trial needs 48 MiB there, and 52 MiB with the class archive, which the test leaves out.

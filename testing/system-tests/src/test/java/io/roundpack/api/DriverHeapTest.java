@@ -22,7 +22,9 @@ import io.roundpack.search.Refinement;
 import io.roundpack.search.SearchProblem;
 import io.roundpack.search.SearchState;
 import io.roundpack.search.Solution;
+import io.roundpack.system.harness.Distribution;
 import io.roundpack.system.harness.ExpectedFailure;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -105,6 +107,14 @@ class DriverHeapTest {
         Path spec = Files.write(
                 directory.resolve("spec"), options.toSpec(TaskCode.getVersion()).toByteArray());
         List<String> command = new ArrayList<>(javaCommand);
+        // The indexes of the tests' own jars would take several MiB of the heap. The class archive requires those jars'
+        // order.
+        command.removeIf(argument -> argument.startsWith("-XX:SharedArchiveFile="));
+        command.set(
+                command.indexOf("-cp") + 1,
+                Distribution.findInstallation().resolve("lib/roundpack-cli.jar")
+                        + File.pathSeparator
+                        + Path.of("target/test-classes").toAbsolutePath());
         command.addAll(
                 1,
                 List.of(
