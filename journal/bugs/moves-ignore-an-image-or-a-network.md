@@ -5,4 +5,4 @@
 - **Cause.** Only the flavor was read, and libvirt checks a network only at the start.
 - **Fix.** The driver lists Glance's images once, and pins by the rule for extra specs. The libvirt example compares the networks, and the bridges that libvirt lists. The metadata of a boot volume or a deleted image is still unknown.
 - **Tests.** `OpenStackDriverTest.serverWhoseImageBindsItToItsHostIsPinned`, `LibvirtExampleTest.stoppedDomainMovesOnlyToAHostWithItsNetworks`.
-- **Cost.** Two listings of Glance for each command. The first version failed without Glance, and a model showed that this left a host disabled. The second went on without any pins, which another model objected to. An outage now pins each server with an image (`serversWithAnImageArePinnedWhileGlanceFails`).
+- **Cost.** Two listings of Glance for each command. The first version failed without Glance, and a model showed that this left a host disabled. The second went on without any pins, which another model objected to. An outage now confines each server with an image to its host (`serversWithAnImageAreConfinedWithoutAPinWhileGlanceFails`).

@@ -11,6 +11,7 @@ make `simulated_platform.py` an executable with a `#!` line, and set `ROUNDPACK`
 | `queued_cluster.py`, `stopped_night.py`, `begun_journal.py`, with `harness.py` | Showed that [a queued cluster misses its window](../bugs/queued-cluster-misses-its-window.md), that [a stopped `solve` is not resumed](../bugs/nightly-script-does-not-resume-a-stopped-solve.md), which needs a mock of OpenStack, and that [a begun journal is dropped](../bugs/apply-drops-a-journal-of-0.8.0.md) |
 | `replaced_result.py`, `refused_cluster.py`, with `harness.py` | Showed that [`resume` strands an `apply`](../bugs/resume-strands-an-unfinished-apply.md), which needs the same mock, and that [a refused cluster blocks it](../bugs/refused-cluster-blocks-a-begun-night.md) |
 | `glance_outage.py`, `late_inventory.py`, `unconfirmed_disable.py`, `dry_run_fault.py`, with `harness.py` | Showed four faults in the first versions of fixes to `apply`. The first and the third need that mock |
+| `group_restart.py`, `two_pins.py`, `glance_restarts.py`, with `harness.py` | Showed that [the restart check splits groups and pins](../bugs/restart-check-splits-groups-and-pins.md), and that [an outage of Glance drops the restarts](../bugs/glance-outage-drops-the-restarts.md), which needs that mock |
 | `contradicting_stopped_vms.sh`, `many_fixed_partners.sh` | Showed that [contradicting stopped VMs are read slowly](../bugs/contradicting-stopped-vms-read-slowly.md), and that [fixed partners list all hosts](../bugs/fixed-partners-list-all-hosts.md) |
 | `slow_download.py`, with `test_cluster.py` | Showed that [a slow download restarts](../bugs/slow-download-restarts.md) |
 | `tiny_nights.py` | Showed that [tiny nights starve a run](../bugs/tiny-nights-starve-improvements.md). It needs idle cores: on busy ones its control fails too |

@@ -315,7 +315,8 @@ final class HostClusterExecution {
             eventCount = newEvents.size();
             moves = new MoveDispatcher(newState, history, queue, getLimits(), this::addActionEvent);
             moves.dispatchMoves(isStopping, context.clock.instant());
-            hosts = new HostDispatcher(newState, history, queue, plan, context.controlsPower, this::addActionEvent);
+            hosts = new HostDispatcher(
+                    newState, history, queue, plan, goals, context.controlsPower, this::addActionEvent);
             hosts.dispatchChanges(isStopping, context.clock.instant());
             if (!isCancelled) {
                 hosts.repeatPowerOffs(context.clock.instant());

@@ -52,6 +52,7 @@ final class HostDispatcher {
             History history,
             MoveQueue queue,
             Plan plan,
+            PlanGoals goals,
             boolean controlsPower,
             EventSink events) {
         this.state = state;
@@ -88,6 +89,7 @@ final class HostDispatcher {
         restartHosts = Suppliers.memoize(() -> RestartCheck.selectNeededHosts(
                 state,
                 plan,
+                goals.listPinnedVms(),
                 surplusHosts.stream().filter(this::isEmptyAndOn).toList(),
                 host -> isUsable(host) || history.hostsToEnable.contains(host)));
     }

@@ -42,6 +42,14 @@ record PlanGoals(Plan plan, List<Migration> moves, boolean usesIds) {
         return Math.max(2 * moves.size(), moves.size() + 1);
     }
 
+    /** Returns the ids of the VMs that the approved plan pins. */
+    Set<String> listPinnedVms() {
+        return VmRow.listRows(plan.getWorkload(), usesIds).stream()
+                .filter(row -> row.isPinned)
+                .map(row -> row.id)
+                .collect(toSet());
+    }
+
     /** Returns one sentence for each goal that {@code state} does not show as reached. */
     List<String> listUnmetGoals(HostClusterState state, History history, Plan currentPlan) {
         HostClusterState initialState = new HostClusterState(plan.getWorkload(), usesIds);
@@ -73,7 +81,7 @@ record PlanGoals(Plan plan, List<Migration> moves, boolean usesIds) {
         texts.addAll(violations);
     }
 
-    private static void checkReserves(HostClusterState state, Plan currentPlan, List<String> texts) {
+    private void checkReserves(HostClusterState state, Plan currentPlan, List<String> texts) {
         Workload workload = state.workload;
         Predicate<String> isOn = host -> state.getHostState(host) == Host.State.ON;
         List<String> hosts =
@@ -84,7 +92,8 @@ record PlanGoals(Plan plan, List<Migration> moves, boolean usesIds) {
         if (hosts.stream().filter(host -> state.isSpare(host, currentPlan)).count() < workload.getSpareHostCount()) {
             texts.add("Fewer empty hosts are on than --spare-hosts requires.");
         }
-        if (workload.toleratesFailure() && !new RestartCheck(state, currentPlan, isOn).absorbsFailures()) {
+        if (workload.toleratesFailure()
+                && !new RestartCheck(state, currentPlan, listPinnedVms(), isOn).absorbsFailures()) {
             texts.add("The hosts that are on may lack room for the restarts of --tolerate-failures.");
         }
     }

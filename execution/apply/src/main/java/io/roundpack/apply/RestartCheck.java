@@ -16,20 +16,28 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 
-/** Keeps --tolerate-failures when hosts are powered off in a state that may differ from the plan's placement. */
-record RestartCheck(HostClusterState state, Plan plan, Predicate<String> isOn) {
+/**
+ * Keeps --tolerate-failures when hosts are powered off in a state that may differ from the plan's placement.
+ *
+ * @param approvedPins the ids of the VMs that the approved plan pins. No other pin exempts a VM from its restart.
+ */
+record RestartCheck(HostClusterState state, Plan plan, Set<String> approvedPins, Predicate<String> isOn) {
     /** Returns the {@code candidates} that must stay on: none, one or all. */
     static Set<String> selectNeededHosts(
-            HostClusterState state, Plan plan, List<String> candidates, Predicate<String> isOn) {
+            HostClusterState state,
+            Plan plan,
+            Set<String> approvedPins,
+            List<String> candidates,
+            Predicate<String> isOn) {
         Set<String> allHosts = Set.copyOf(candidates);
         Predicate<String> staysOn = isOn.and(host -> !allHosts.contains(host));
-        RestartCheck check = new RestartCheck(state, plan, staysOn);
+        RestartCheck check = new RestartCheck(state, plan, approvedPins, staysOn);
         if (candidates.isEmpty() || check.absorbsFailures()) {
             return Set.of();
         }
         // One empty host takes the VMs of any other of its kind.
         String keptHost = candidates.get(0);
-        return new RestartCheck(state, plan, staysOn.or(keptHost::equals)).absorbsFailures()
+        return new RestartCheck(state, plan, approvedPins, staysOn.or(keptHost::equals)).absorbsFailures()
                 ? Set.of(keptHost)
                 : allHosts;
     }
@@ -41,8 +49,8 @@ record RestartCheck(HostClusterState state, Plan plan, Predicate<String> isOn) {
                         .map(Vm::currentHost)
                         .filter(host -> host != null && !isOn.test(host))
                         .distinct()
-                        .allMatch(host ->
-                                new RestartCheck(state, plan, isOn.or(host::equals)).findsRestarts(host::equals));
+                        .allMatch(host -> new RestartCheck(state, plan, approvedPins, isOn.or(host::equals))
+                                .findsRestarts(host::equals));
     }
 
     private boolean hasPlannedRestarts() {
@@ -80,15 +88,37 @@ record RestartCheck(HostClusterState state, Plan plan, Predicate<String> isOn) {
     private List<Vm> listRunningVms() {
         return state.workload.getVms().stream()
                 .filter(vm -> vm.currentHost() != null && isOn.test(vm.currentHost()))
-                .map(vm -> vm.withPlacementHosts(Set.of()))
+                .map(vm -> removeUnapprovedPin(vm).withPlacementHosts(Set.of()))
                 .toList();
+    }
+
+    private Vm removeUnapprovedPin(Vm vm) {
+        if (!vm.pinned() || approvedPins.contains(VmRow.selectId(vm.id(), vm.name(), state.usesIds))) {
+            return vm;
+        }
+        return new Vm(
+                vm.name(),
+                vm.row(),
+                vm.demands(),
+                vm.affinityGroup(),
+                vm.antiAffinityGroups(),
+                vm.currentHost(),
+                /* pinned= */ false,
+                vm.exactDemands(),
+                vm.requiredLabels(),
+                vm.allowedHosts(),
+                vm.spreadGroups(),
+                vm.id(),
+                vm.placementHosts(),
+                vm.restartHosts(),
+                vm.stoppedRow());
     }
 
     private static List<String> listHosts(List<Vm> vms) {
         return vms.stream().map(vm -> String.valueOf(vm.currentHost())).toList();
     }
 
-    /** Returns a workload in which exactly the hosts of {@link #isOn} are on after any plan. */
+    /** Returns a workload in which exactly the hosts of {@link #isOn} are on after any plan. It is no observation, in which affinity groups and pins would form no items. */
     private Workload createWorkload(List<Vm> vms, int toleratedFailureCount) {
         Workload workload = state.workload;
         InputSource source = workload.getSource();
@@ -96,6 +126,9 @@ record RestartCheck(HostClusterState state, Plan plan, Predicate<String> isOn) {
                 new InputSource(
                         source.sha256(),
                         source.options()
+                                .withReading(source.options().reading().toBuilder()
+                                        .setIsObservation(false)
+                                        .build())
                                 .withToleratedFailures(toleratedFailureCount)
                                 .withSpareHosts(0)
                                 .withMinHosts(0)

@@ -137,6 +137,18 @@ class KnownApplyIssueTest extends NightTestBase {
     }
 
     @Test
+    void aDisabledHostThatIsFoundOffCountsAsDone() throws IOException, InterruptedException {
+        solveNight();
+        killDuring(new HostChange(HostChange.Kind.DISABLE, "b"));
+        platform.finishActions();
+        platform.getHost("b").isOn = false;
+
+        String problems = joinProblems(applyPlan());
+
+        expectFailure(() -> assertThat(problems).isEmpty(), "may still be disabled");
+    }
+
+    @Test
     void theJournalStoresNoUnmarkedCredentialThatAProgramPrints() throws IOException, InterruptedException {
         solveNight();
         // ls fails, and prints its arguments.

@@ -48,13 +48,21 @@ final class CloudTables {
     private final Map<String, Map<String, Long>> allocations = new HashMap<>();
 
     private final List<List<String>> vmRows = new ArrayList<>();
+    private final boolean hasUnreadableImages;
     private final List<List<String>> hostRows = new ArrayList<>();
     private final Map<String, Map<String, Double>> overcommitByZone = new LinkedHashMap<>();
 
-    private record VmRow(Server server, Compute host, Optional<String> pinReason, Set<String> labels) {}
+    private record VmRow(Server server, Compute host, Optional<String> pinReason, Set<String> labels) {
+        /** A pin would exempt the server from its restart, so one of an unknown image has its host as its only allowed host. */
+        boolean isConfined() {
+            return host.service().isEnabled()
+                    && pinReason.filter(ImageRules.UNREADABLE_IMAGE::equals).isPresent();
+        }
+    }
 
     CloudTables(Cloud cloud) {
         this.cloud = cloud;
+        hasUnreadableImages = cloud.devices().containsValue(ImageRules.UNREADABLE_IMAGE);
         rules = new ServerRules(cloud.servers(), cloud.groups());
         // Where a provider shares its disks among hosts, no move changes their use.
         resources = Arrays.stream(ResourceClass.values())
@@ -169,12 +177,15 @@ final class CloudTables {
         List<String> cells = new ArrayList<>(List.of(server.id(), server.id(), zone, server.host()));
         resources.forEach(resource -> cells.add(Long.toString(getDemands(server).getOrDefault(resource.name(), 0L))));
         cells.addAll(List.of(
-                Boolean.toString(row.pinReason().isPresent()),
+                Boolean.toString(row.pinReason().isPresent() && !row.isConfined()),
                 rules.getAntiAffinityGroup(server),
                 rules.getAffinityGroup(server),
                 String.join(";", row.labels()),
                 server.name(),
                 row.pinReason().orElse("")));
+        if (hasUnreadableImages) {
+            cells.add(row.isConfined() ? server.host() : "");
+        }
         vmRows.add(cells);
     }
 
@@ -202,7 +213,8 @@ final class CloudTables {
                                 List.of("name", "id", "cluster", "current_host"),
                                 listResourceHeaders(),
                                 rulesHeaders,
-                                VM_NOTE_HEADERS)
+                                VM_NOTE_HEADERS,
+                                hasUnreadableImages ? List.of("allowed_hosts") : List.<String>of())
                         .flatMap(List::stream)
                         .toList(),
                 vmRows);

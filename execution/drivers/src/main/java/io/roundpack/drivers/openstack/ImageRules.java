@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The images whose properties bind a server to its host. Glance is read only until it has answered once. */
 final class ImageRules {
+    /** The reason of a server that may or may not be bound to its host. */
+    static final String UNREADABLE_IMAGE = "Glance has failed to list its image";
+
     private static final String PROPERTY_PREFIX = "hw_";
 
     private final ApiClient client;
@@ -30,7 +33,7 @@ final class ImageRules {
             imageServers.forEach(
                     server -> reasons.computeIfAbsent(server.id(), unused -> reasonsByImage.get(server.imageId())));
         } catch (IOException e) {
-            imageServers.forEach(server -> reasons.put(server.id(), "its image cannot be read"));
+            imageServers.forEach(server -> reasons.put(server.id(), UNREADABLE_IMAGE));
         }
         return reasons;
     }

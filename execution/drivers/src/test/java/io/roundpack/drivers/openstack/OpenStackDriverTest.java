@@ -118,15 +118,19 @@ class OpenStackDriverTest {
     }
 
     @Test
-    void serversWithAnImageArePinnedWhileGlanceFails() throws Exception {
+    void serversWithAnImageAreConfinedWithoutAPinWhileGlanceFails() throws Exception {
         cloud.failsImageList = true;
         OpenStackDriver driver = createDriver();
 
-        assertThat(readTable(driver, "vms.csv"))
-                .filteredOn(row -> row.contains(",true,"))
-                .hasSize(5);
+        List<String> lines = readTable(driver, "vms.csv");
+        assertThat(lines.get(0)).startsWith("name,id,cluster,current_host,").endsWith(",allowed_hosts");
+        assertThat(lines.subList(1, lines.size()))
+                .hasSize(5)
+                .noneMatch(row -> row.contains(",true,"))
+                .allSatisfy(row -> assertThat(row).endsWith("," + row.split(",", -1)[3]));
         cloud.failsImageList = false;
-        assertThat(readTable(driver, "vms.csv")).noneMatch(row -> row.contains(",true,"));
+        assertThat(readTable(driver, "vms.csv"))
+                .noneMatch(row -> row.contains(",true,") || row.contains("allowed_hosts"));
     }
 
     @Test
