@@ -15,6 +15,7 @@ Models noted these while they tested or fixed the code. None has a test. "Seen" 
 - With a tolerated failure, 100,000 VMs with their own lists of hosts [free no host](host-lists.md#the-search-freed-no-host) within a minute (seen).
 - With short lists of hosts and a tolerated failure, 11,647 VMs stayed on 4,255 hosts for 100 s, although 1,938 suffice (seen).
 - A small site got one move more than needed in a cluster with stopped VMs, which may exceed a tight `--max-moves` (seen). `--max-gap 0` accepts a bound whose check is owed (seen).
+- A stopped VM with a filtered spread partner stores its allowed hosts as a list, not as a bitmap.
 
 ## Deadlines and overload
 
@@ -43,6 +44,7 @@ Models noted these while they tested or fixed the code. None has a test. "Seen" 
 - OpenStack: recording a power-off blocks for 60 s (seen).
 - libvirt: SIGKILL directly after a migration loses the autostart flag, and a network that is inactive on both hosts may block a stopped domain.
 - With a Glance that never answers, `apply` had not ended after 500 s (seen). `--dry-run` waited 296 s for an unconfirmed `disable` (seen).
+- `solve --tolerate-failures 1` refuses an export from an outage of Glance, without naming Glance (seen).
 
 ## The cluster
 
