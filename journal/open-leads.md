@@ -45,6 +45,7 @@ Models noted these while they tested or fixed the code. None has a test. "Seen" 
 - libvirt: SIGKILL directly after a migration loses the autostart flag, and a network that is inactive on both hosts may block a stopped domain.
 - With a Glance that never answers, `apply` had not ended after 500 s (seen). `--dry-run` waited 296 s for an unconfirmed `disable` (seen).
 - `solve --tolerate-failures 1` refuses an export from an outage of Glance, without naming Glance (seen).
+- If an operator enables a host before any inventory has shown it disabled, `apply` seems to wait five minutes for a lagging inventory (seen).
 
 ## The cluster
 

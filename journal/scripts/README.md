@@ -16,6 +16,7 @@ make `simulated_platform.py` an executable with a `#!` line, and set `ROUNDPACK`
 | `slow_download.py`, with `test_cluster.py` | Showed that [a slow download restarts](../bugs/slow-download-restarts.md) |
 | [`absorbed_failure.sh`](../bugs/outside-partner-hides-absorbed-failure.md), [`long_site_decimals.sh`](../bugs/site-index-rounds-capacities.md), [`pinned_standalone_host.sh`](../bugs/standalone-host-withheld-all-plans.md), [`qualified_ha_cluster.py`](../bugs/rvtools-admission-control-ignored.md), [`restart_check_groups.py`](../bugs/restart-check-splits-groups-and-pins.md), [`restart_check_pins.py`](../bugs/restart-check-splits-groups-and-pins.md), [`filtered_partner.sh`](../bugs/stopped-vm-enters-domain-of-filtered-partner.md) | Showed the linked bugs. Those in Python need `harness.py` |
 | `resumed_master.py`, `two_replaced_masters.py`, with `test_cluster.py` | Show that [an outdated record stops a serving master](../bugs/outdated-record-stops-a-serving-master.md) |
+| `agent_in_spread_group.py`, with `harness.py` | Shows that such an agent fails the [restart check](../bugs/restart-check-splits-groups-and-pins.md), probably because `RestartCheck` keeps the spread groups |
 | `tiny_nights.py` | Showed that [tiny nights starve a run](../bugs/tiny-nights-starve-improvements.md). It needs idle cores: on busy ones its control fails too |
 | `earlier_leader.py`, `slow_upload.py` and `damaged_backup_revocations.py`, with `test_cluster.py` and `test_nights.py` | Showed that [an earlier leader continues a later run](../bugs/earlier-leader-continues-a-later-run.md), that [a slow upload restarts](../bugs/slow-upload-restarts.md), and that [a damaged backup loses its revocations](../bugs/damaged-backup-loses-revocations.md). The first needs `ROUNDPACK_080` |
 | `deadline_check.py` | Solves seeded inputs of 1,000 to 100,000 VMs with all features, and prints whether each was on time and verifies. It takes the launcher as an argument |

@@ -137,6 +137,28 @@ class KnownApplyIssueTest extends NightTestBase {
     }
 
     @Test
+    void aHostStaysOnForTheRestartOfAGroupWithAStoppedMember() throws IOException, InterruptedException {
+        platform.addHost("c");
+        List.of("base", "web").forEach(id -> platform.getVm(id).isPinned = true);
+        platform.getVm("base").memory = 4;
+        platform.getVm("web").memory = 4;
+        List.of("app", "standby").forEach(id -> platform.addVm(id, "b", 4).affinityGroup = "pair");
+        platform.getVm("standby").isStopped = true;
+        platform.getVm("standby").antiAffinityGroup = "apart";
+        solveNight(Nights.INPUT.withToleratedFailures(1), new SolveOptions());
+        platform.getVm("base").antiAffinityGroup = "apart";
+        options.setMaxReplans(0);
+
+        var unused = applyPlan();
+
+        expectFailure(
+                () -> assertThat(platform.listHostsThatAreOff())
+                        .as("the hosts that are off")
+                        .isEmpty(),
+                "the hosts that are off");
+    }
+
+    @Test
     void aDisabledHostThatIsFoundOffCountsAsDone() throws IOException, InterruptedException {
         solveNight();
         killDuring(new HostChange(HostChange.Kind.DISABLE, "b"));

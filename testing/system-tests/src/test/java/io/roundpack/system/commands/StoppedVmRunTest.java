@@ -79,6 +79,35 @@ class StoppedVmRunTest extends CommandTestBase {
     }
 
     @Test
+    @ExpectedFailure("but was: 9")
+    void stoppedVmLeavesAHostInMaintenanceWithinTheDomainOfAFilteredPartner() throws IOException {
+        solveTables(
+                0,
+                "name,cpu,current_host,state,spread_group/primary,2,x,running,db/standby,2,b,stopped,db"
+                        + "/web,2,a,running,/mail,2,b,running,",
+                "name,cpu,state,failure_domain/x,16,on,r1/a,16,on,r1/b,16,maintenance,r1",
+                "--exclude=current_host=x");
+
+        assertThat(readFile("unplanned.csv")).contains("standby,stopped,b,relocate,a");
+    }
+
+    @Test
+    @ExpectedFailure("the hosts if app restarts on a")
+    void restartIgnoresTheSpreadGroupOfAStoppedAffinityPartner() throws IOException {
+        JsonNode result = solveTables(
+                0,
+                "name,cpu,current_host,state,spread_group,affinity_group/primary,2,x,running,db,/web,2,a,running,,"
+                        + "/standby,2,b,stopped,db,pair/app,2,b,running,,pair",
+                "name,cpu,failure_domain,keep_on/x,16,r1,/a,16,r1,true/b,16,r2,/c,16,r3,",
+                "--tolerate-failures=1",
+                "--exclude=current_host=x");
+
+        assertThat(result.get("hosts").intValue())
+                .as("the hosts if app restarts on a")
+                .isEqualTo(2);
+    }
+
+    @Test
     @ExpectedFailure("the relocations")
     void stoppedVmLeavesTheDomainOfAPartnerOutsideThePlan() throws IOException {
         solveTables(
